@@ -50,8 +50,7 @@ The proxy changed each pushed mutation of the new clients, for the seeds 1 to 12
   with `needsReview`. Such a replay was shown on the screen while it was queued, and is now hidden,
   which the fixture `held-write-status` also expects of a lost held write.
 - A team's resync names no purged record, so an applied write kept its purged text if the purge fell into a gap of the membership (1 of 300 seeds).
-  Such a resync now erases the applied writes to records that its states lack. That also erases those to deleted records. Pushing them again would tell the two
-  apart, but would hold a write whose key has expired.
+  See [below](#purges-that-no-page-names).
 - The Java client took a record's purge that preceded an admitted patient's first state for the loss of that patient, and a restore then lost its other notes (1 of 300 seeds).
 - The TypeScript client's `wipe` took a write that release 0.2.0 had discarded for one that the server keeps.
 
@@ -66,10 +65,32 @@ The proxy changed each pushed mutation of the new clients, for the seeds 1 to 12
 - It expected a pull to hide a tablet's own queued text in a purged record. If the tablet never had that record, only a
   push or a status call can tell it.
 
-## Open
+## Purges that no page names
 
-- Seed 2089 fails `no_needless_holds`. A form from before a restore is saved after its patient has left the form's team, and is held as `base_lost`,
-  although its base had survived. [That limit](../docs/restore-rules.md#restored-versions) is documented and loses nothing. The oracle
-  allows it only for a reassignment before the restore, and was not widened. It was 1 of 420 fresh seeds.
-- A retained write can still keep purged text across a team's resync in two cases, which were found by reading and have no test: its result
-  arrives after its patient's state, or the Java client restarts within a resync of several pages, before the first state of a patient that it admitted.
+The first fix erased, during a team's resync, each retained write to a record that a state's last chunk lacked. It erased too little: a result can arrive after
+the state, the Java client forgot the resync at a restart, and a gained patient's state names no purge either. It also erased too much: writes to deleted
+records, and those of split states. Reproducing that showed a larger loss, which was older: a resync erased the retained writes of every patient after its first page.
+
+| Option | Why not |
+| --- | --- |
+| Compare the retained writes with the whole copy | It decodes copies, and cannot tell a deletion from a purge. |
+| Push such writes again | A write whose key has expired would be held. |
+| Name the purged records in each state | It changes the format, and every tablet would get every purged ID. |
+
+Now each write of any status, to a record that any state lacks, gets a stored mark and a status call. A needless mark costs only that call.
+The store confirms no removal while it has a mark. A resync keeps the writes until its last page, unless it starts without a state:
+that is what a tablet without a token gets instead of its removals.
+
+When a patient moves between two teams of one tablet and the removal arrives first, the retained writes are still erased. That page is the same as
+the one for a move to a foreign team, so keeping the writes in one case keeps them in the other. The other team's partition would have to answer first, which breaks I8.
+
+## A needless hold
+
+In seed 2089, a form from before a restore was saved after its patient had left the form's team, and was held as `base_lost`. The search for the restored version
+needed the team's copy. A removal now stores the copy's admission epoch and version, and the search reads the feed without its filter.
+If a block has already erased such changes, the result is a lower bound, which is exact unless another evicted patient changed too.
+
+## A cluster that did not start
+
+`epochsync dev` exited once in this test, and its output was not kept. One cause exists: a free port was chosen by a probe, and bound seconds later, so two clusters could
+choose the same. A choice now holds the UDP ports of the same numbers until its process exits. Repeating a failed start would not protect the port of a stopped node.

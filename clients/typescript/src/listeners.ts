@@ -25,6 +25,8 @@ export interface ClientEvents {
   error: unknown;
   /** @internal A write that a restored server has lost was queued again. */
   requeue: undefined;
+  /** @internal A state lacks a record of a stored write. */
+  uncheckedWrite: undefined;
 }
 
 /** The registered listeners. One that throws affects neither the others nor the client. */
@@ -38,6 +40,7 @@ export class Listeners {
     result: new Set(),
     error: new Set(),
     requeue: new Set(),
+    uncheckedWrite: new Set(),
   };
 
   /** Returns a function that removes `listener`. */

@@ -587,3 +587,25 @@ it('keeps following after the leader is killed', async (context) => {
     assert.deepEqual(await readRecords(reader, patient), { chart: { pulse: '62' } }),
   );
 });
+
+it('erases a retained write whose record was purged between two memberships', async (context) => {
+  const { team, user, patient, openDevice, isOnDisk } = await createScenario(context);
+  const client = await openDevice();
+  await client.sync();
+  await client.write(createEdit(patient, 'purged', { note: 'text-of-purged-note' }));
+  await client.write(createEdit(patient, 'deleted', { note: 'text-of-deleted-note' }));
+  await client.sync();
+  await cluster.sendRequest('DELETE', `/v1/admin/teams/${team}/members/${user}`);
+  const { purge } = await cluster.purgeData(patient, ['purged']);
+  await cluster.pushEdits([{ patient, operations: [{ op: 'delete', record: 'deleted' }] }]);
+  await cluster.addMember(team, user);
+
+  await client.sync();
+
+  assert.deepEqual(['text-of-purged-note', 'text-of-deleted-note'].map(isOnDisk), [false, true]);
+  await client.sync();
+  await waitUntil(async () => {
+    const { pendingDevices } = await cluster.sendRequest('GET', `/v1/admin/purges/${purge}`);
+    assert.deepEqual(pendingDevices, []);
+  });
+});

@@ -99,7 +99,7 @@ export class LocalDatabase {
       ({ writes }) =>
         this.deferredActions.length > 0 ||
         !this.store.isErasureComplete() ||
-        writes.hasTextOfLostPatient(),
+        writes.hasUncheckedText(),
     );
   }
 
@@ -270,13 +270,16 @@ export class LocalDatabase {
 
   private notifyListeners(state: LocalState): void {
     state.detectVisibilityChanges();
-    const { results, patients, hasRequeued } = state.takeEvents();
+    const { results, patients, hasRequeued, needsStatusCheck } = state.takeEvents();
     results.forEach((event) => this.listeners.emit('result', event));
     if (patients.length > 0) {
       this.listeners.emit('change', { patients });
     }
     if (hasRequeued) {
       this.listeners.emit('requeue', undefined);
+    }
+    if (needsStatusCheck) {
+      this.listeners.emit('uncheckedWrite', undefined);
     }
   }
 }

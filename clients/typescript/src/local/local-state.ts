@@ -1,5 +1,6 @@
 import { UnsentWritesError } from '../errors.js';
 import type { ClientEvents } from '../listeners.js';
+import { isTeamResync } from '../protocol/events.js';
 import type { Notice, Page } from '../protocol/events.js';
 import type { ConflictRules } from '../protocol/conflict-rules.js';
 import type { ValidEdit } from '../protocol/mutation.js';
@@ -81,14 +82,21 @@ export class LocalState {
     this.reportedVisibleTeams = visibleTeams;
   }
 
-  /** Ends a transaction. Returns its results and changed patients, and whether it requeued a write. */
-  takeEvents(): { results: ClientEvents['result'][]; patients: string[]; hasRequeued: boolean } {
+  /** Ends a transaction. Returns its results and changed patients, and which requests it has made necessary. */
+  takeEvents(): {
+    results: ClientEvents['result'][];
+    patients: string[];
+    hasRequeued: boolean;
+    needsStatusCheck: boolean;
+  } {
     const patients = [...this.changedPatients];
     const { hasRequeued } = this.replayer;
+    const { needsStatusCheck } = this.writes;
     this.changedPatients.clear();
+    this.writes.needsStatusCheck = false;
     this.replayer.hasRequeued = false;
     this.views.finishTransaction(patients);
-    return { results: this.writes.takeResults(), patients, hasRequeued };
+    return { results: this.writes.takeResults(), patients, hasRequeued, needsStatusCheck };
   }
 
   /** Returns whether anything has changed since the last transaction. */
@@ -145,16 +153,18 @@ export class LocalState {
     if (answeredCursor === this.replica.getCursor(team)) {
       this.replayer.replayLostWrites(team, page.events);
     }
+    const resyncedPatients = page.events.some(isTeamResync)
+      ? this.listPatientsWithWrites(team)
+      : [];
     const outcome = applyPage(this.replica, team, answeredCursor, page, this.policy.getNowMillis());
+    if (outcome.type === 'stale') {
+      return outcome;
+    }
+    this.awaitStates(team, resyncedPatients, page);
     this.reconcileWrites(team, outcome.notices, wasResyncing && !page.hasMore);
-    if (
-      outcome.type !== 'stale' &&
-      (wasResyncing || outcome.notices.some(({ scope }) => scope === 'team'))
-    ) {
-      for (const event of page.events) {
-        if (event.type === 'state' && event.last) {
-          this.writes.eraseRetainedOfMissingRecords(event);
-        }
+    for (const event of page.events) {
+      if (event.type === 'state' && event.last) {
+        this.writes.recordState(event);
       }
     }
     if (outcome.type === 'applied' && !page.hasMore) {
@@ -242,6 +252,35 @@ export class LocalState {
     return new Set(this.device.foreignIdentity ? [] : this.listVisibleTeams().map(({ id }) => id));
   }
 
+  private listPatientsWithWrites(teamId: string): string[] {
+    const team = this.replica.teams.get(teamId);
+    return [
+      ...new Set([...this.queue.listPatients(), ...this.queue.listRetainedPatients()]),
+    ].filter(
+      (patient) =>
+        team && (team.copy.has(patient) || team.header.awaitedPatients?.includes(patient)),
+    );
+  }
+
+  /**
+   * Keeps the applied writes of `patients` until the resync that `page` starts has ended. A resync
+   * without a state only replaces removals, and no state may ever follow it.
+   */
+  private awaitStates(teamId: string, patients: readonly string[], page: Page): void {
+    const team = this.replica.teams.get(teamId);
+    if (
+      team &&
+      patients.length > 0 &&
+      page.hasMore &&
+      page.events.some(({ type }) => type === 'state')
+    ) {
+      this.replica.updateTeam(team, { awaitedPatients: patients });
+    }
+    patients
+      .filter((patient) => this.replica.isPatientLost(patient))
+      .forEach((patient) => this.writes.removeAppliedMutations(patient));
+  }
+
   private reconcileWrites(team: string, notices: readonly Notice[], endsResync: boolean): void {
     const listPatients = (scope: 'patient' | 'record'): Set<string> =>
       new Set(
@@ -252,19 +291,18 @@ export class LocalState {
     const removedPatients = listPatients('patient');
     const patientsWithPurges = listPatients('record');
     const isTeamReset = endsResync || notices.some(({ scope }) => scope === 'team');
+    const isAffected = (patient: string): boolean =>
+      isTeamReset ||
+      removedPatients.has(patient) ||
+      patientsWithPurges.has(patient) ||
+      this.changedPatients.has(patient);
     this.queue
       .listRetainedPatients()
-      .filter((patient) => this.changedPatients.has(patient))
+      .filter(isAffected)
       .forEach((patient) => this.writes.reconcileRetained(patient));
     for (const patient of this.queue.listPatients()) {
-      const wasRemoved = removedPatients.has(patient);
-      if (
-        isTeamReset ||
-        wasRemoved ||
-        patientsWithPurges.has(patient) ||
-        this.changedPatients.has(patient)
-      ) {
-        this.writes.reconcilePatient(patient, wasRemoved);
+      if (isAffected(patient)) {
+        this.writes.reconcilePatient(patient, removedPatients.has(patient));
       }
       // A patient that this device is creating has no copy, and disappears with its team.
       if (

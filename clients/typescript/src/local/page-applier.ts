@@ -53,6 +53,7 @@ export function applyPage(
     cursor: page.cursor,
     lastSyncMillis: hasAllRemovals(page) ? nowMillis : team.header.lastSyncMillis,
     isResyncing: team.header.isResyncing && page.hasMore,
+    awaitedPatients: page.hasMore ? team.header.awaitedPatients : undefined,
   });
   return { type: 'applied', notices };
 }
@@ -72,7 +73,7 @@ function applyNotice(replica: Replica, team: TeamReplica, notice: Notice): void 
     // After a resync of scope patient, the state that follows replaces the copy.
     if (notice.scope === 'team') {
       replica.removeAllPatients(team);
-      replica.updateTeam(team, { cursor: null, isResyncing: true });
+      replica.updateTeam(team, { cursor: null, isResyncing: true, awaitedPatients: undefined });
     } else if (notice.scope === 'changed_patients') {
       replica.removePartialStates(team);
     }
@@ -84,6 +85,9 @@ function applyNotice(replica: Replica, team: TeamReplica, notice: Notice): void 
     replica.purgePatient(notice.patient);
   } else {
     replica.removePatient(team, notice.patient);
+    replica.updateTeam(team, {
+      awaitedPatients: team.header.awaitedPatients?.filter((patient) => patient !== notice.patient),
+    });
   }
 }
 

@@ -15,6 +15,8 @@ interface TeamHeader {
   lastSyncMillis: number;
   /** Whether a resync has deleted the team's patients and has not reached its last page. */
   isResyncing: boolean;
+  /** The patients with writes that this resync can still bring back. */
+  awaitedPatients?: readonly string[] | undefined;
 }
 
 /** One team's cursor, and its copies and partly received states by patient ID. */
@@ -146,6 +148,16 @@ export class Replica {
         }
       }
     }
+  }
+
+  /** Returns whether `patient` has no copy, and no resync can bring it back. */
+  isPatientLost(patient: string): boolean {
+    return (
+      this.isPatientPurged(patient) ||
+      ![...this.teams.values()].some(
+        ({ copy, header }) => copy.has(patient) || header.awaitedPatients?.includes(patient),
+      )
+    );
   }
 
   isPatientPurged(patient: string): boolean {

@@ -25,6 +25,8 @@ export interface QueuedMutation extends Mutation {
   readonly isBaseFinal?: boolean;
   /** @internal Whether it creates a patient that a page has already delivered or removed. */
   readonly isCreationObsolete?: boolean;
+  /** @internal How many states have lacked one of its records since its last status call. */
+  readonly uncheckedStateCount?: number | undefined;
 }
 
 interface Entry {
@@ -60,6 +62,8 @@ export class UploadQueue {
   private readonly creationKeys: KeyIndex = new Map();
   /** The keys of the mutations that have an entry without a version, by the key of that entry. */
   private readonly dependentKeys: KeyIndex = new Map();
+  /** The keys of the mutations that have `uncheckedStateCount`. */
+  private readonly uncheckedKeys = new Set<string>();
   private nextSequenceNumber = 0;
   /** Whether the store had a mutation of release 0.1.0 or 0.2.0 when it was read. */
   readonly hasLegacyMutations: boolean;
@@ -79,6 +83,7 @@ export class UploadQueue {
       } else {
         this.indexMutation(sequenceNumber, mutation);
       }
+      this.indexUnchecked(mutation);
       this.nextSequenceNumber = sequenceNumber + 1;
     }
     this.hasLegacyMutations = this.listAll().some(({ after }) => !after);
@@ -86,6 +91,15 @@ export class UploadQueue {
 
   get(key: string): QueuedMutation | undefined {
     return this.entries.get(key)?.mutation;
+  }
+
+  getWithRetained(key: string): QueuedMutation | undefined {
+    return this.findEntry(key)?.mutation;
+  }
+
+  /** Returns the mutations that have `uncheckedStateCount`, also retained ones. */
+  listUnchecked(): QueuedMutation[] {
+    return [...this.uncheckedKeys].flatMap((key) => this.getWithRetained(key) ?? []);
   }
 
   isEmpty(): boolean {
@@ -209,6 +223,7 @@ export class UploadQueue {
     } else {
       this.indexMutation(sequenceNumber, mutation);
     }
+    this.indexUnchecked(mutation);
     this.batch.metadata.set(`${KEY_PREFIX}${sequenceNumber}`, serializeMutation(mutation));
   }
 
@@ -217,12 +232,17 @@ export class UploadQueue {
     const entry = this.findEntry(mutation.key);
     if (entry) {
       this.unindexMutation(mutation);
+      this.uncheckedKeys.delete(mutation.key);
       this.batch.metadata.set(`${KEY_PREFIX}${entry.sequenceNumber}`, null);
     }
   }
 
   private findEntry(key: string): Entry | undefined {
     return this.entries.get(key) ?? this.retainedEntries.get(key);
+  }
+
+  private indexUnchecked({ key, uncheckedStateCount }: QueuedMutation): void {
+    this.uncheckedKeys[uncheckedStateCount ? 'add' : 'delete'](key);
   }
 
   private indexRetained(sequenceNumber: number, mutation: QueuedMutation): void {
@@ -289,7 +309,7 @@ export function isRefused({ result }: QueuedMutation): boolean {
   return result !== undefined && result.status !== 'applied';
 }
 
-function isRetained({ retainedAtMillis, result }: QueuedMutation): boolean {
+export function isRetained({ retainedAtMillis, result }: QueuedMutation): boolean {
   return retainedAtMillis !== undefined && result?.status === 'applied';
 }
 

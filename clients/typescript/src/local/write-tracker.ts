@@ -5,7 +5,7 @@ import type { Operation } from '../protocol/operations.js';
 import type { WriteBatch } from '../store/store.js';
 import type { RecentSaves } from './recent-saves.js';
 import type { Replica } from './replica.js';
-import { isRefused } from './upload-queue.js';
+import { isRefused, isRetained } from './upload-queue.js';
 import type { QueuedMutation, UploadQueue } from './upload-queue.js';
 import type { WriteReplayer } from './write-replayer.js';
 
@@ -23,8 +23,8 @@ const PURGED_RESULT: MutationResult = { status: 'rejected', reason: 'purged' };
  * The life cycle of this device's mutations.
  *
  * - A queued one stays until a result or a purge of all its records.
- * - An applied one stays until the copy includes it, and is then retained for a replay while the copy
- *   exists. Its dependents keep its version.
+ * - An applied one stays until the copy includes it, and is then retained for a replay until the
+ *   patient is lost. Its dependents keep its version.
  * - A held one stays until it is released or dismissed.
  * - A rejected one stays until it is dismissed.
  *
@@ -32,6 +32,9 @@ const PURGED_RESULT: MutationResult = { status: 'rejected', reason: 'purged' };
  * operations of its held and discarded ones.
  */
 export class WriteTracker {
+  /** Whether a state has made a status call necessary since the last events were taken. */
+  needsStatusCheck = false;
+
   /** The mutations that got a result since `takeResults`, without the operations erased since. */
   private readonly resolvedMutations = new Map<string, QueuedMutation>();
 
@@ -62,26 +65,31 @@ export class WriteTracker {
   }
 
   /** Returns whether the store has the text of a write whose purge no pull would report. */
-  hasTextOfLostPatient(): boolean {
-    return this.queue
-      .listPatients()
-      .some(
-        (patient) =>
-          !this.replica.findNewestCopy(patient) &&
-          this.queue
-            .listForPatient(patient)
-            .some(
-              ({ team = '', operations, result }) =>
-                operations.length > 0 &&
-                result?.reason !== 'forbidden' &&
-                !this.queue.isCreating(patient, team),
-            ),
-      );
+  hasUncheckedText(): boolean {
+    const { teams } = this.replica;
+    return (
+      this.queue.listUnchecked().length > 0 ||
+      [...teams.values()].some(({ header }) => header.awaitedPatients?.length) ||
+      this.queue
+        .listPatients()
+        .some(
+          (patient) =>
+            !this.replica.findNewestCopy(patient) &&
+            this.queue
+              .listForPatient(patient)
+              .some(
+                ({ team = '', operations, result }) =>
+                  operations.length > 0 &&
+                  result?.reason !== 'forbidden' &&
+                  (!this.queue.isCreating(patient, team) || teams.get(team)?.header.isResyncing),
+              ),
+        )
+    );
   }
 
   /** Returns the mutations whose outcome, or the purge of whose text, no pull may deliver. */
   listForStatusCheck(): QueuedMutation[] {
-    return this.queue
+    const unapplied = this.queue
       .listUnapplied()
       .filter(({ patient, team = '', createPatient, isCreationObsolete, result, operations }) =>
         result
@@ -89,6 +97,7 @@ export class WriteTracker {
           : !this.replica.findNewestCopy(patient) &&
             !(createPatient && !isCreationObsolete && this.replica.teams.has(team)),
       );
+    return [...new Set([...unapplied, ...this.queue.listUnchecked()])];
   }
 
   /** Call it before `mutations` are pushed. */
@@ -129,7 +138,14 @@ export class WriteTracker {
     const lost: Answer<WriteStatus>[] = [];
     for (const answer of answers) {
       const { mutation: requested, result } = answer;
-      let mutation = this.queue.get(requested.key);
+      let mutation = this.queue.getWithRetained(requested.key);
+      if (
+        mutation?.uncheckedStateCount &&
+        mutation.uncheckedStateCount === requested.uncheckedStateCount &&
+        result.status !== 'retry'
+      ) {
+        this.queue.put((mutation = { ...mutation, uncheckedStateCount: undefined }));
+      }
       if (requested.result?.status === 'held' && mutation?.result?.status === 'held') {
         if (result.status === 'applied') {
           // It appears with its page, because its version can be above those of later writes.
@@ -145,7 +161,9 @@ export class WriteTracker {
           mutation = this.resolveMutation(mutation, result);
         }
       }
-      if (mutation) {
+      if (mutation && isRetained(mutation)) {
+        this.reconcileRetainedMutation(mutation, result);
+      } else if (mutation) {
         this.reconcileMutation(mutation, false, result);
       }
     }
@@ -203,32 +221,39 @@ export class WriteTracker {
 
   /** Erases what the device may no longer keep of the retained mutations of `patient`. */
   reconcileRetained(patient: string): void {
-    const hasCopy = this.replica.findNewestCopy(patient) !== undefined;
-    if (!hasCopy || this.replica.getPurgedRecords(patient)) {
-      for (const mutation of this.queue.listRetained(patient)) {
-        if (!hasCopy || this.excludePurgedData(mutation, undefined).operations.length === 0) {
-          this.removeMutation(mutation);
-        }
-      }
+    if (!this.replica.findNewestCopy(patient) || this.replica.getPurgedRecords(patient)) {
+      this.queue
+        .listRetained(patient)
+        .forEach((mutation) => this.reconcileRetainedMutation(mutation));
     }
   }
 
   /**
-   * A team's resync does not name the records that were purged before it. Erases each retained mutation
-   * that `state`, a last chunk, includes and that sets values in a record that it may lack.
+   * A state names no purged record, so each mutation of a record that `state`, a last chunk, lacks
+   * needs a status call.
    */
-  eraseRetainedOfMissingRecords(state: StateEvent): void {
-    let records: Set<string> | undefined;
-    for (const mutation of this.queue.listRetained(state.patient)) {
-      const liveRecords = (records ??= new Set(state.records.decode().map(({ record }) => record)));
-      if (
-        (mutation.result?.version ?? 0) <= Math.max(state.version, state.throughVersion) &&
-        mutation.operations.some(({ record, set }) => set.size > 0 && !liveRecords.has(record))
-      ) {
-        this.removeMutation(mutation);
-        this.batch.erasesData = true;
+  recordState({ patient, records }: StateEvent): void {
+    const mutations = [...this.queue.listRetained(patient), ...this.queue.listForPatient(patient)];
+    const liveRecords = new Set(
+      mutations.length > 0 ? records.decode().map(({ record }) => record) : [],
+    );
+    for (const mutation of mutations) {
+      if (mutation.operations.some(({ record }) => !liveRecords.has(record))) {
+        this.queue.put({
+          ...mutation,
+          uncheckedStateCount: (mutation.uncheckedStateCount ?? 0) + 1,
+        });
+        this.needsStatusCheck = true;
       }
     }
+  }
+
+  /** Removes the applied mutations of the lost `patient`. */
+  removeAppliedMutations(patient: string): void {
+    this.queue
+      .listForPatient(patient)
+      .filter(({ result }) => result?.status === 'applied')
+      .forEach((mutation) => this.removeMutation(mutation));
   }
 
   /** Removes the old retained mutations of the patients of `team`, whose history a pull has confirmed. */
@@ -285,7 +310,8 @@ export class WriteTracker {
     if (!result) {
       return;
     }
-    const isLost = !copy && (wasRemoved || !this.isCopyExpected(mutation));
+    const isLost =
+      this.replica.isPatientLost(patient) && (wasRemoved || !this.isCopyExpected(mutation));
     if (result.status === 'applied') {
       if (isLost || (copy && (result.version ?? 0) <= copy.header.version)) {
         this.retainMutation(mutation);
@@ -297,6 +323,15 @@ export class WriteTracker {
     ) {
       this.putMutation({ ...replaceOperations(mutation, []), isTextErased: true });
       this.batch.erasesData = true;
+    }
+  }
+
+  private reconcileRetainedMutation(mutation: QueuedMutation, answer?: WriteStatus): void {
+    if (
+      this.replica.isPatientLost(mutation.patient) ||
+      this.excludePurgedData(mutation, answer).operations.length === 0
+    ) {
+      this.removeMutation(mutation);
     }
   }
 
@@ -358,7 +393,7 @@ export class WriteTracker {
 
   /** Retains the applied `mutation`, or removes it if it could not be replayed. */
   private retainMutation(mutation: QueuedMutation): void {
-    if (mutation.operations.length > 0 && this.replica.findNewestCopy(mutation.patient)) {
+    if (mutation.operations.length > 0 && !this.replica.isPatientLost(mutation.patient)) {
       this.putMutation({ ...mutation, retainedAtMillis: this.getNowMillis() });
     } else {
       this.removeMutation(mutation);

@@ -90,5 +90,9 @@ export function hasAllRemovals({ events, hasMore }: Page): boolean {
 
 /** Returns whether `event` removes data. A resync of a team stands for removals that it does not list. */
 export function isRemoval(event: PageEvent): event is Notice {
-  return event.type === 'remove' || (event.type === 'resync' && event.scope === 'team');
+  return event.type === 'remove' || isTeamResync(event);
+}
+
+export function isTeamResync(event: PageEvent): boolean {
+  return event.type === 'resync' && event.scope === 'team';
 }

@@ -16,8 +16,8 @@ export function createStatusSizeLimit(): SizeLimit {
 
 /** Asks, by ID only, for the outcomes of held writes and whether any stored text was purged. */
 export class StatusCheck {
-  /** The keys that the current pass over the queue has asked for. */
-  private readonly requestedKeys = new Set<string>();
+  /** The keys that the current pass over the queue has asked for, and whether each got `retry`. */
+  private readonly requestedKeys = new Map<string, boolean>();
   /** What that pass has yet to ask for, last first. The queue is listed again only when this is empty. */
   private remainingKeys: string[] = [];
   private retryCount = 0;
@@ -46,7 +46,9 @@ export class StatusCheck {
       });
     this.size.grow();
     await database.transactOrDefer(({ writes }) => writes.recordStatuses(answers));
-    answers.forEach(({ mutation }) => this.requestedKeys.add(mutation.key));
+    for (const { mutation, result } of answers) {
+      this.requestedKeys.set(mutation.key, result.status === 'retry');
+    }
     this.retryCount += answers.filter(({ result }) => result.status === 'retry').length;
     const hasRelease = answers.some(
       ({ mutation, result }) => mutation.result?.status === 'held' && result.status === 'applied',
@@ -55,7 +57,14 @@ export class StatusCheck {
   }
 
   private listNextMutations({ queue, writes }: LocalState): QueuedMutation[] {
-    const isDue = (key: string): boolean => !this.requestedKeys.has(key) && !!queue.get(key);
+    const isDue = (key: string): boolean => {
+      const mutation = queue.getWithRetained(key);
+      const needsRetry = this.requestedKeys.get(key);
+      // A state can arrive after the request for a key.
+      return (
+        !!mutation && (needsRetry === undefined || (!needsRetry && !!mutation.uncheckedStateCount))
+      );
+    };
     const { remainingKeys } = this;
     while (remainingKeys.length > 0 && !isDue(remainingKeys.at(-1) ?? '')) {
       remainingKeys.pop();
@@ -70,7 +79,7 @@ export class StatusCheck {
     return this.remainingKeys
       .slice(-MAX_STATUS_BYTES / MIN_ENTRY_BYTES)
       .reverse()
-      .flatMap((key) => queue.get(key) ?? []);
+      .flatMap((key) => queue.getWithRetained(key) ?? []);
   }
 
   /** Throws if an entry got `retry`, so that the pass is repeated after a delay. */

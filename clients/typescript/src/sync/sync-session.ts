@@ -36,6 +36,7 @@ export class SyncSession {
         }
       }),
       context.listeners.add('requeue', () => this.notifyWrite()),
+      context.listeners.add('uncheckedWrite', () => this.startStatusCheck()),
     ];
   }
 

@@ -201,7 +201,13 @@ class FixtureRunner {
     );
   }
 
-  async *compareState({ cursors = {}, patients = {}, heldWrites = {}, writes }) {
+  async *compareState({ cursors = {}, patients = {}, heldWrites = {}, writes, isErasurePending }) {
+    if (isErasurePending !== undefined) {
+      yield [
+        await this.database.read((state) => state.writes.hasUncheckedText()),
+        isErasurePending,
+      ];
+    }
     for (const [patient, expected] of Object.entries(heldWrites)) {
       const mutations = await this.database.read(({ queue }) => queue.listHeld(patient));
       yield [mutations.map(({ key }) => this.namesByKey.get(key)), expected];

@@ -42,7 +42,7 @@ abstract class BatchLoop extends RequestLoop {
     batch.clear();
     batchBytes = 0;
     while (sequences.hasNext() && batch.size() < MAX_BATCH_WRITES) {
-      LocalWrite write = context.store.getWrites().getWrite(sequences.next());
+      LocalWrite write = context.store.getWrites().getWriteOrRetained(sequences.next());
       if (write != null) {
         int newBatchBytes = batchBytes + WRITE_OVERHEAD_BYTES + estimateBytes(write);
         if (!batch.isEmpty() && newBatchBytes > batchLimit.getBytes()) {

@@ -95,7 +95,7 @@ final class PageProcessor {
   boolean tryEraseRemovedData() {
     try {
       eraseRemovedData();
-      return !writeQueue.hasTextOfMissingPatients();
+      return !writeQueue.hasUncheckedText();
     } catch (StorageException e) {
       return false;
     }
@@ -130,11 +130,12 @@ final class PageProcessor {
       context.store.setLastSyncMillis(team, context.runtime.scheduler().getWallClockMillis());
     }
     writeQueue.replayer.inspectPage(page.events(), effects.patients());
-    boolean isResync = effects.clearsTeam() || writeQueue.isResyncing(team);
     if (!page.hasMore()) {
       writeQueue.finishPull(team);
     } else if (effects.clearsTeam()) {
-      writeQueue.beginResync(team, effects.patients());
+      writeQueue.uncheckedWrites.beginResync(team, effects.patients(), effects.completesRemovals());
+    } else {
+      writeQueue.uncheckedWrites.endResync(team, effects.removedPatients()::contains);
     }
     for (String patient : effects.patients()) {
       if (effects.removedPatients().contains(patient)
@@ -145,8 +146,8 @@ final class PageProcessor {
       }
     }
     for (Event event : page.events()) {
-      if (isResync && event instanceof Event.State state && state.last()) {
-        writeQueue.retainedWrites.eraseWritesToMissingRecords(state);
+      if (event instanceof Event.State state && state.last()) {
+        writeQueue.recordState(state);
       }
     }
     return outcome;

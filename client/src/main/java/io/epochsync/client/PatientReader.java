@@ -166,6 +166,12 @@ final class PatientReader {
                 || context.unsavedRemovals.isRecordPurged(patient, record));
   }
 
+  /** Returns whether the patient of {@code write} has no copy, and no resync can bring it back. */
+  boolean isPatientLost(LocalWrite write) {
+    return !write.isAwaitingResync()
+        && context.store.getCopies(write.mutation().patient()).isEmpty();
+  }
+
   List<LocalWrite> listUnappliedWrites() {
     return context.store.getWrites().listWrites().stream()
         .filter(write -> !write.hasStatus(MutationResult.Status.APPLIED))

@@ -2,12 +2,8 @@ package io.epochsync.client;
 
 import io.epochsync.client.store.LocalWrite;
 import io.epochsync.client.store.WriteTable;
-import io.epochsync.protocol.Event;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -21,51 +17,40 @@ record RetainedWrites(SyncContext context, PatientReader patientReader) {
   /** Retains the applied {@code write}, or deletes it if it could not be replayed. */
   void retainWrite(LocalWrite write) {
     WriteTable writes = context.store.getWrites();
-    if (write.mutation().operations().isEmpty() || !hasCopy(write.mutation().patient())) {
+    if (write.mutation().operations().isEmpty() || patientReader.isPatientLost(write)) {
       writes.deleteWrite(write);
       writes.requestErasure();
     } else {
-      writes.putWrite(write.withReplay(write.replay().markRetained(getNowMillis())));
+      writes.putWrite(markRetained(write));
     }
+  }
+
+  LocalWrite markRetained(LocalWrite write) {
+    return write.isRetained()
+        ? write
+        : write.withReplay(write.replay().markRetained(getNowMillis()));
   }
 
   /** Erases what the device may no longer keep of the patient's writes. */
   void reconcilePatient(String patient) {
-    WriteTable writes = context.store.getWrites();
-    boolean hasCopy = hasCopy(patient);
-    if (hasCopy && context.store.getPurgedRecords(patient).isEmpty()) {
-      return;
-    }
-    for (LocalWrite write : writes.listRetainedWrites(patient)) {
-      LocalWrite unpurged = patientReader.excludePurgedData(write);
-      if (!hasCopy || !unpurged.equals(write)) {
-        retainWrite(unpurged);
-        writes.requestErasure();
-      }
+    if (context.store.getCopies(patient).isEmpty()
+        || !context.store.getPurgedRecords(patient).isEmpty()) {
+      context
+          .store
+          .getWrites()
+          .listRetainedWrites(patient)
+          .forEach(write -> replaceWrite(write, write));
     }
   }
 
-  /**
-   * A team's resync does not name the records that were purged before it. Erases each write that
-   * {@code state}, a last chunk, includes and that sets values in a record that it may lack.
-   */
-  void eraseWritesToMissingRecords(Event.State state) {
-    WriteTable writes = context.store.getWrites();
-    List<LocalWrite> retained = new ArrayList<>(writes.listRetainedWrites(state.patient()));
-    if (retained.isEmpty()) {
-      return;
+  /** Replaces the retained write {@code stored} by what the device may keep of {@code updated}. */
+  void replaceWrite(LocalWrite stored, LocalWrite updated) {
+    LocalWrite write = patientReader.excludePurgedData(updated);
+    if (!write.equals(stored) || patientReader.isPatientLost(write)) {
+      retainWrite(write);
     }
-    Set<String> records = new HashSet<>(state.records().listRecords());
-    for (LocalWrite write : retained) {
-      if (Objects.requireNonNull(write.result()).version()
-              <= Math.max(state.version(), state.throughVersion())
-          && write.mutation().operations().decode().stream()
-              .anyMatch(
-                  operation ->
-                      !operation.set().isEmpty() && !records.contains(operation.record()))) {
-        writes.deleteWrite(write);
-        writes.requestErasure();
-      }
+    if (!write.mutation().operations().equals(stored.mutation().operations())) {
+      context.store.getWrites().requestErasure();
     }
   }
 
@@ -85,10 +70,6 @@ record RetainedWrites(SyncContext context, PatientReader patientReader) {
       }
     }
     expired.forEach(writes::deleteWrite);
-  }
-
-  private boolean hasCopy(String patient) {
-    return !context.store.getCopies(patient).isEmpty();
   }
 
   private long getNowMillis() {

@@ -25,13 +25,19 @@ final class StatusChecker extends BatchLoop {
     this.writeQueue = writeQueue;
   }
 
+  /** The unfinished syncs wait for this round too if a state has lacked a write's record. */
   void requestRound() {
     isRoundRequested = true;
+    if (context.store.getWrites().listUncheckedWrites().stream()
+        .anyMatch(write -> write.purgeCheck().stateCount() > 0)) {
+      settledGeneration = 0;
+    }
   }
 
   @Override
   void sendIfNeeded() {
-    uncheckedSequences.removeIf(sequence -> context.store.getWrites().getWrite(sequence) == null);
+    uncheckedSequences.removeIf(
+        sequence -> context.store.getWrites().getWriteOrRetained(sequence) == null);
     if (isRoundRequested) {
       writeQueue.listWritesToCheck().forEach(write -> uncheckedSequences.add(write.sequence()));
       isRoundRequested = false;

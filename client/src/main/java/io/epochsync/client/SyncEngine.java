@@ -227,7 +227,7 @@ final class SyncEngine implements RequestLoop.Observer {
       return;
     }
     ConnectionScheduler.startPushes(uploaders.values());
-    if (writeQueue.takeUncheckedLoss()) {
+    if (writeQueue.takeStatusRequest()) {
       statusChecker.requestRound();
     }
     statusChecker.poll();

@@ -4,6 +4,7 @@ import io.epochsync.client.store.LocalStore;
 import io.epochsync.client.store.Storage;
 import io.epochsync.client.store.StorageException;
 import io.epochsync.protocol.Event;
+import io.epochsync.protocol.MutationResult.Status;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -103,6 +104,9 @@ final class UnsavedRemovals {
   void addTeam(String team) {
     clearedTeams.add(team);
     store.listPatients(team).forEach(patient -> removals.add(new LostCopy(team, patient)));
+    store.getWrites().listWritesAwaitingResync(team).stream()
+        .filter(write -> write.hasStatus(Status.APPLIED))
+        .forEach(write -> removals.add(new LostCopy(team, write.mutation().patient())));
     updateMarker();
   }
 
@@ -177,6 +181,7 @@ final class UnsavedRemovals {
   private void applyRemoval(Removal removal, Consumer<String> patientConsumer) {
     if (removal instanceof LostCopy copy) {
       store.removePatient(copy.team(), copy.patient());
+      new UncheckedWrites(store).endResync(copy.team(), copy.patient()::equals);
     } else if (removal instanceof PurgedRecord purge) {
       store.purgeRecord(purge.patient(), purge.record());
     } else {

@@ -3,15 +3,16 @@ package io.epochsync.client;
 import io.epochsync.client.store.LocalStore;
 import io.epochsync.client.store.LocalWrite;
 import io.epochsync.client.store.PatientCopy;
+import io.epochsync.client.store.PurgeCheck;
 import io.epochsync.client.store.ReplayState;
 import io.epochsync.client.wire.WriteStatus;
+import io.epochsync.protocol.Event;
 import io.epochsync.protocol.Mutation;
 import io.epochsync.protocol.MutationResult;
 import io.epochsync.protocol.MutationResult.Reason;
 import io.epochsync.protocol.MutationResult.Status;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -40,8 +41,9 @@ final class WriteQueue {
   final WriteReplayer replayer;
   final HistoryTracker history;
   final PushPreparer pushes;
-  final RetainedWrites retainedWrites;
+  final UncheckedWrites uncheckedWrites;
 
+  private final RetainedWrites retainedWrites;
   private final SyncContext context;
   private final LocalStore store;
   private final PatientReader patientReader;
@@ -51,11 +53,8 @@ final class WriteQueue {
   /** The generation of each applied write's result by its sequence, in order of generation. */
   private final Map<Long, Long> appliedGenerations = new LinkedHashMap<>();
 
-  /** By team, the patients whose copies an unfinished resync deleted. They are not lost yet. */
-  private final Map<String, Set<String>> resyncedPatients = new HashMap<>();
-
   private long lastSequence;
-  private boolean hasUncheckedLoss;
+  private boolean isStatusRequested;
 
   WriteQueue(SyncContext context, PatientReader patientReader) {
     this.context = context;
@@ -67,6 +66,7 @@ final class WriteQueue {
         new WriteReplayer(context, tracker, write -> appliedGenerations.remove(write.sequence()));
     history = new HistoryTracker(context, replayer);
     retainedWrites = new RetainedWrites(context, patientReader);
+    uncheckedWrites = new UncheckedWrites(store);
     lastSequence = store.getWrites().getLastSequence();
     for (LocalWrite write : store.getWrites().listWrites()) {
       if (write.hasStatus(Status.APPLIED)) {
@@ -108,7 +108,8 @@ final class WriteQueue {
                 null,
                 Collections.emptyList(),
                 inheritsObsoleteCreation,
-                new ReplayState(0, false, isBaseFinal, false)));
+                new ReplayState(0, false, isBaseFinal, false),
+                PurgeCheck.NONE));
     store.runUpdate(
         () -> {
           store.getWrites().putWrite(write);
@@ -164,15 +165,18 @@ final class WriteQueue {
   /** Returns the writes whose outcome, or the purge of whose text, no page will report. */
   List<LocalWrite> listWritesToCheck() {
     List<LocalWrite> writes = store.getWrites().listWrites();
+    store.getWrites().listUncheckedWrites().stream()
+        .filter(LocalWrite::isRetained)
+        .forEach(writes::add);
     writes.removeIf(write -> !needsStatusCheck(write));
     return writes;
   }
 
-  /** Returns whether a write that needs a status call has lost its patient since the last call. */
-  boolean takeUncheckedLoss() {
-    boolean hadUncheckedLoss = hasUncheckedLoss;
-    hasUncheckedLoss = false;
-    return hadUncheckedLoss;
+  /** Returns whether a page has made a status call necessary since the last call. */
+  boolean takeStatusRequest() {
+    boolean wasRequested = isStatusRequested;
+    isStatusRequested = false;
+    return wasRequested;
   }
 
   /** Stores the response to a status call for {@code batch}. */
@@ -207,32 +211,33 @@ final class WriteQueue {
   void reconcileWrites(String patient) {
     retainedWrites.reconcilePatient(patient);
     for (LocalWrite write : store.getWrites().listWrites(patient)) {
-      if (write.hasStatus(Status.APPLIED) && !hasCopy(write)) {
+      if (write.hasStatus(Status.APPLIED) && patientReader.isPatientLost(write)) {
         finishAppliedWrite(write);
       } else {
         LocalWrite updated = write.markCreationObsolete();
         replaceWrite(write, updated);
-        hasUncheckedLoss |= !hasCopy(updated) && needsStatusCheck(updated);
+        isStatusRequested |= !hasCopy(updated) && needsStatusCheck(updated);
       }
     }
   }
 
   /** Erases the purged records from the writes to a patient whose copy has not arrived yet. */
   void erasePurgedRecords(String patient) {
+    retainedWrites.reconcilePatient(patient);
     store.getWrites().listWrites(patient).forEach(write -> replaceWrite(write, write));
   }
 
-  boolean isResyncing(String team) {
-    return resyncedPatients.containsKey(team);
+  /** Requests a status call for the writes to records that {@code state}, a last chunk, lacks. */
+  void recordState(Event.State state) {
+    isStatusRequested |= uncheckedWrites.recordState(state);
   }
 
-  /** Keeps the held writes of {@code patients} whole until the team's resync has ended. */
-  void beginResync(String team, Set<String> patients) {
-    resyncedPatients.computeIfAbsent(team, unused -> new HashSet<>()).addAll(patients);
+  /** Returns whether a write has text whose purge no pull would report. */
+  boolean hasUncheckedText() {
+    return !store.getWrites().listUncheckedWrites().isEmpty() || hasTextOfMissingPatients();
   }
 
-  /** Returns whether a write has text of a patient whose purge no pull would report. */
-  boolean hasTextOfMissingPatients() {
+  private boolean hasTextOfMissingPatients() {
     return store.getWrites().getPatients().stream()
         .filter(patient -> store.getCopies(patient).isEmpty())
         .map(store.getWrites()::listWrites)
@@ -248,7 +253,13 @@ final class WriteQueue {
 
   /** Handles the patients that a resync did not bring back, inside its last page's transaction. */
   void finishPull(String team) {
-    resyncedPatients.remove(team);
+    for (String patient : uncheckedWrites.endResync(team, unused -> true)) {
+      if (store.getWrites().listWrites(patient).stream().noneMatch(this::isAdmissionToStoredTeam)) {
+        reconcileWrites(patient);
+      } else {
+        retainedWrites.reconcilePatient(patient);
+      }
+    }
     retainedWrites.expireWrites(team);
     for (LocalWrite write : store.getWrites().listWrites()) {
       if (mustEraseOperations(write)) {
@@ -314,7 +325,6 @@ final class WriteQueue {
   void deleteAll() {
     store.deleteAll();
     appliedGenerations.clear();
-    resyncedPatients.clear();
   }
 
   /** Stores the versions of acknowledged dependencies, whose keys the server may forget. */
@@ -337,6 +347,9 @@ final class WriteQueue {
   }
 
   private boolean needsStatusCheck(LocalWrite write) {
+    if (write.purgeCheck().stateCount() > 0) {
+      return true;
+    }
     if (write.isQueued()) {
       return !hasCopy(write) && !isAdmissionToStoredTeam(write);
     }
@@ -346,7 +359,7 @@ final class WriteQueue {
 
   /** Returns whether {@code status}, which answers a call for {@code requested}, changed it. */
   private boolean storeStatus(LocalWrite requested, WriteStatus status) {
-    LocalWrite write = store.getWrites().getWrite(requested.sequence());
+    LocalWrite write = store.getWrites().getWriteOrRetained(requested.sequence());
     if (write == null) {
       return false;
     }
@@ -361,12 +374,21 @@ final class WriteQueue {
         updated =
             write.mutation().after() == null
                 ? updated.withoutOperations()
-                : updated.withReplay(write.replay().markRetained(0));
+                : retainedWrites.markRetained(updated);
       } else if (result.status() != Status.RETRY && !hasOutcome(write, result)) {
         updated = write.withResult(result);
       }
     }
-    return replaceWrite(write, excludeReportedPurges(updated, result, status.purgedRecords()));
+    if ((result == null || result.status() != Status.RETRY)
+        && write.purgeCheck().stateCount() == requested.purgeCheck().stateCount()) {
+      updated = updated.withStateCount(0);
+    }
+    updated = excludeReportedPurges(updated, result, status.purgedRecords());
+    if (write.isRetained()) {
+      retainedWrites.replaceWrite(write, updated);
+      return false;
+    }
+    return replaceWrite(write, updated);
   }
 
   /**
@@ -412,9 +434,7 @@ final class WriteQueue {
   private boolean mustEraseOperations(LocalWrite write) {
     return write.isHeldOrDiscarded()
         && !write.mutation().operations().isEmpty()
-        && !hasCopy(write)
-        && resyncedPatients.values().stream()
-            .noneMatch(patients -> patients.contains(write.mutation().patient()));
+        && patientReader.isPatientLost(write);
   }
 
   /** Returns whether an open stream might never deliver the page that includes the write. */

@@ -10,7 +10,6 @@ import io.epochsync.protocol.MutationResult.Status;
 import io.epochsync.protocol.OperationScanner;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -88,11 +87,8 @@ final class WriteReplayer {
     context.store.runAfterCommit(() -> tracker.recordReplay(patients, replayKeyMillis));
     WriteTable table = context.store.getWrites();
     for (String patient : new TreeSet<>(patients)) {
-      List<LocalWrite> writes = new ArrayList<>(table.listRetainedWrites(patient));
-      writes.addAll(table.listWrites(patient));
-      writes.sort(Comparator.comparingLong(LocalWrite::sequence));
       BaseLowering lowering = new BaseLowering(tracker);
-      for (LocalWrite write : writes) {
+      for (LocalWrite write : table.listWritesWithRetained(patient)) {
         boolean isUnanswered =
             write.isQueued()
                 && MutationFactory.getKeyMillis(write.mutation().key()) <= sentKeyMillis;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochsync.client.store.LocalWrite;
+import io.epochsync.client.store.PurgeCheck;
 import io.epochsync.client.store.ReplayState;
 import io.epochsync.protocol.Dependency;
 import io.epochsync.protocol.Mutation;
@@ -91,7 +92,9 @@ final class DependencyTest extends ScriptedClientTest {
     assertThat(transport.getOpen(PUSH).getBody()).contains(secondKey, "\"version\":6");
     transport.getOpen(PUSH).respond(200, "{'results':[{'status':'applied','version':7}]}");
     transport.getOpen(PULL).respond(createPage("c1"));
-    transport.getOpen(PULL).respond(createPage("c2", Pages.createState("p1", 7)));
+    transport
+        .getOpen(PULL)
+        .respond(createPage("c2", Pages.createState("p1", 7, Operation.create("chart"))));
     assertSucceeded(sync);
     assertThat(storage.load().writes()).hasSize(2).allMatch(LocalWrite::isRetained);
   }
@@ -129,7 +132,8 @@ final class DependencyTest extends ScriptedClientTest {
         new Mutation(
             key, "p1", Operations.of(createPulseUpdate(sequence)), 3, "north", true, false);
     storage.putWrite(
-        new LocalWrite(sequence, mutation, result, List.of(), false, ReplayState.INITIAL));
+        new LocalWrite(
+            sequence, mutation, result, List.of(), false, ReplayState.INITIAL, PurgeCheck.NONE));
   }
 
   private void restartClient() {

@@ -306,6 +306,10 @@ final class FixtureTest {
               .toList(),
           patient.getValue());
     }
+    if (expected.has("isErasurePending")) {
+      assertThat(!client.processor.tryEraseRemovedData())
+          .isEqualTo(expected.get("isErasurePending").asBoolean());
+    }
     if (expected.has("writes")) {
       assertSameJson(
           client.reader.listUnappliedWrites().stream().map(this::describeWrite).toList(),

@@ -1,9 +1,14 @@
 package io.epochsync.client;
 
+import static io.epochsync.client.Pages.INITIAL_SYNC;
 import static io.epochsync.client.Pages.createPage;
+import static io.epochsync.client.Pages.createState;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochsync.protocol.Page;
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** The requests of a client around a restore. The fixtures have the rules of the replay itself. */
@@ -26,6 +31,32 @@ final class ReplayTest extends ScriptedClientTest {
     assertThat(transport.getOpen(PUSH).request.history()).isEqualTo("a1");
     assertThat(transport.getOpen(PUSH).getBody()).containsSubsequence(firstKey, secondKey);
     assertThat(problems).isEmpty();
+  }
+
+  @Test
+  void syncWaitsForAStatusCallThatFollowsTheLastState() {
+    startFollowing();
+    writePulse(70);
+    transport.getOpen(PUSH).respond(200, APPLIED);
+    transport.getOpen(PULL).streamPage(createPage("c2", createPulseChange(4, 70)));
+    client.stopFollowing();
+    CompletableFuture<Void> sync = startSync();
+    transport
+        .getOpen(PULL)
+        .streamPage(new Page(List.of(INITIAL_SYNC, createState("p0", 1)), "c3", true));
+    transport.getOpen(PULL).streamPage(new Page(List.of(createState("p1", 5)), "c4", true));
+    transport.getOpen(PULL).respond(createPage("c5", createState("p1", 6)));
+    transport.getOpen(STATUS).respond(200, APPLIED);
+    scheduler.advance(0);
+    assertThat(sync).isNotDone();
+    assertThat(storage.load().writes()).hasSize(1);
+
+    transport
+        .getOpen(STATUS)
+        .respond(200, "{'results':[{'status':'unknown','purgedRecords':['chart']}]}");
+
+    assertSucceeded(sync);
+    assertThat(storage.load().writes()).isEmpty();
   }
 
   @Test

@@ -35,7 +35,8 @@ public record LocalWrite(
     @Nullable MutationResult result,
     List<String> purgedRecords,
     boolean isCreationObsolete,
-    ReplayState replay) {
+    ReplayState replay,
+    PurgeCheck purgeCheck) {
 
   /** Returns whether this write is applied, and is kept only for a replay after a restore. */
   public boolean isRetained() {
@@ -43,7 +44,20 @@ public record LocalWrite(
   }
 
   public LocalWrite withReplay(ReplayState newReplay) {
-    return new LocalWrite(sequence, mutation, result, purgedRecords, isCreationObsolete, newReplay);
+    return new LocalWrite(
+        sequence, mutation, result, purgedRecords, isCreationObsolete, newReplay, purgeCheck);
+  }
+
+  public LocalWrite withResyncTeam(@Nullable String team) {
+    return withPurgeCheck(new PurgeCheck(team, purgeCheck.stateCount()));
+  }
+
+  public LocalWrite withStateCount(long stateCount) {
+    return withPurgeCheck(new PurgeCheck(purgeCheck.resyncTeam(), stateCount));
+  }
+
+  public boolean isAwaitingResync() {
+    return purgeCheck.resyncTeam() != null;
   }
 
   public LocalWrite withBase(long baseVersion, List<Dependency> after) {
@@ -103,13 +117,14 @@ public record LocalWrite(
   }
 
   public LocalWrite withResult(@Nullable MutationResult newResult) {
-    return new LocalWrite(sequence, mutation, newResult, purgedRecords, isCreationObsolete, replay);
+    return new LocalWrite(
+        sequence, mutation, newResult, purgedRecords, isCreationObsolete, replay, purgeCheck);
   }
 
   /** Returns this write unchanged if it does not create its patient. */
   public LocalWrite markCreationObsolete() {
     return new LocalWrite(
-        sequence, mutation, result, purgedRecords, mutation.createPatient(), replay);
+        sequence, mutation, result, purgedRecords, mutation.createPatient(), replay, purgeCheck);
   }
 
   /** Returns this write with the {@code createPatient} and {@code team} of {@code admission}. */
@@ -165,7 +180,8 @@ public record LocalWrite(
             result,
             Collections.unmodifiableList(allExcluded),
             isCreationObsolete,
-            replay);
+            replay,
+            purgeCheck);
     return remainder.isEmpty()
         ? write.purgeAllOperations()
         : write.mapDependencies(entry -> excludeRecords(entry, excluded));
@@ -202,8 +218,14 @@ public record LocalWrite(
     return LocalWriteCodec.decode(bytes);
   }
 
+  private LocalWrite withPurgeCheck(PurgeCheck check) {
+    return new LocalWrite(
+        sequence, mutation, result, purgedRecords, isCreationObsolete, replay, check);
+  }
+
   private LocalWrite withMutation(Mutation newMutation) {
-    return new LocalWrite(sequence, newMutation, result, purgedRecords, isCreationObsolete, replay);
+    return new LocalWrite(
+        sequence, newMutation, result, purgedRecords, isCreationObsolete, replay, purgeCheck);
   }
 
   private LocalWrite mapDependencies(UnaryOperator<Dependency> mapper) {

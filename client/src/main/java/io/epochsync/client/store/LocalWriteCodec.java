@@ -57,6 +57,8 @@ final class LocalWriteCodec {
         .writeBoolean(write.replay().ownsVersion())
         .writeBoolean(write.replay().isBaseFinal())
         .writeBoolean(write.replay().needsReview())
+        .writeOptionalString(write.purgeCheck().resyncTeam())
+        .writeVarint(write.purgeCheck().stateCount())
         .toByteArray();
   }
 
@@ -85,7 +87,13 @@ final class LocalWriteCodec {
     if (format == 1) {
       MutationResult result = reader.readBoolean() ? readFormat1Result(reader) : null;
       return new LocalWrite(
-          sequence, mutation, result, Collections.emptyList(), false, ReplayState.INITIAL);
+          sequence,
+          mutation,
+          result,
+          Collections.emptyList(),
+          false,
+          ReplayState.INITIAL,
+          PurgeCheck.NONE);
     }
     MutationResult result = reader.readBoolean() ? readResult(reader) : null;
     List<String> purgedRecords = reader.readStrings();
@@ -105,7 +113,10 @@ final class LocalWriteCodec {
                 reader.readVarint(),
                 reader.readBoolean(),
                 reader.readBoolean(),
-                reader.readBoolean()));
+                reader.readBoolean()),
+        format == 2
+            ? PurgeCheck.NONE
+            : new PurgeCheck(reader.readOptionalString(), reader.readVarint()));
   }
 
   private static void writeDependency(Dependency entry, ByteWriter writer) {

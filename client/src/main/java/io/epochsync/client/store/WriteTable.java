@@ -3,6 +3,7 @@ package io.epochsync.client.store;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +22,7 @@ public final class WriteTable {
   private final Map<String, TreeMap<Long, LocalWrite>> writesByPatient = new HashMap<>();
   private final TreeMap<Long, LocalWrite> retainedBySequence = new TreeMap<>();
   private final Map<String, TreeMap<Long, LocalWrite>> retainedByPatient = new HashMap<>();
+  private final TreeMap<Long, LocalWrite> uncheckedBySequence = new TreeMap<>();
   private final Map<String, Object> revisionsByPatient = new HashMap<>();
 
   WriteTable(Storage storage) {
@@ -36,6 +38,22 @@ public final class WriteTable {
 
   public @Nullable LocalWrite getWrite(long sequence) {
     return writesBySequence.get(sequence);
+  }
+
+  public @Nullable LocalWrite getWriteOrRetained(long sequence) {
+    return writesBySequence.getOrDefault(sequence, retainedBySequence.get(sequence));
+  }
+
+  /** Returns the writes that have a {@link PurgeCheck}, also retained ones, in queue order. */
+  public List<LocalWrite> listUncheckedWrites() {
+    return new ArrayList<>(uncheckedBySequence.values());
+  }
+
+  /** Returns those of {@link #listUncheckedWrites} that await the resync of {@code team}. */
+  public List<LocalWrite> listWritesAwaitingResync(String team) {
+    List<LocalWrite> writes = listUncheckedWrites();
+    writes.removeIf(write -> !team.equals(write.purgeCheck().resyncTeam()));
+    return writes;
   }
 
   /** Returns all writes in queue order. */
@@ -65,6 +83,14 @@ public final class WriteTable {
     return writes == null ? Collections.emptyList() : new ArrayList<>(writes.values());
   }
 
+  /** Returns the patient's writes, also retained ones, in queue order. */
+  public List<LocalWrite> listWritesWithRetained(String patient) {
+    List<LocalWrite> writes = new ArrayList<>(listRetainedWrites(patient));
+    writes.addAll(listWrites(patient));
+    writes.sort(Comparator.comparingLong(LocalWrite::sequence));
+    return writes;
+  }
+
   public @Nullable LocalWrite getLastWrite(String patient) {
     TreeMap<Long, LocalWrite> writes = writesByPatient.get(patient);
     return writes == null ? null : writes.lastEntry().getValue();
@@ -87,6 +113,7 @@ public final class WriteTable {
 
   public void deleteWrite(LocalWrite write) {
     storage.deleteWrite(write.sequence());
+    uncheckedBySequence.remove(write.sequence());
     removeFromQueue(write);
     removeFromRetained(write);
   }
@@ -119,6 +146,11 @@ public final class WriteTable {
   }
 
   void addToIndexes(LocalWrite write) {
+    if (write.purgeCheck().equals(PurgeCheck.NONE)) {
+      uncheckedBySequence.remove(write.sequence());
+    } else {
+      uncheckedBySequence.put(write.sequence(), write);
+    }
     if (!write.isRetained()) {
       revisionsByPatient.put(write.mutation().patient(), new Object());
     }
