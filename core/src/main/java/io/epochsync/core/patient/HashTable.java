@@ -86,18 +86,19 @@ record HashTable(LongArray words, int start, int capacity, int width) {
   }
 
   /**
-   * Clears the entries whose {@code measure} is at most {@code limit}, and returns their number.
-   * Only {@link #copyEntries} is valid after any was cleared.
+   * Clears the entries whose {@code measure} is at most {@code limit}, and returns their first
+   * words. Only {@link #copyEntries} is valid after any was cleared.
    */
-  int clearEntries(IntToLongFunction measure, long limit) {
+  long[] removeEntries(IntToLongFunction measure, long limit) {
+    long[] removed = new long[capacity];
     int count = 0;
     for (int index = start; index < getEnd(); index += width) {
       if (words.get(index) != 0 && measure.applyAsLong(index) <= limit) {
+        removed[count++] = words.get(index);
         words.set(index, 0);
-        count++;
       }
     }
-    return count;
+    return Arrays.copyOf(removed, count);
   }
 
   private int getEnd() {

@@ -20,11 +20,11 @@ import java.util.function.IntToLongFunction;
  * <p>Records and fields are identified by seeded hashes of at least 62 bits, and authors by 52.
  * Keys, values and sizes are conservative: a possible match or excess is decided against the image.
  * So is a write from before the history that the index still has, and every write to a patient with
- * very many records. The three tables share one array, so that a write misses the CPU cache less
- * often.
+ * very many records. The tables share one array, so that a write misses the CPU cache less often.
  */
 public final class PatientIndex {
   private static final RecordStatus[] STATUSES = RecordStatus.values();
+  private static final long[] NO_KEYS = {};
   private static final long STATUS_MASK = 3;
   private static final int STAMP_WIDTH = 3;
   private static final long VALUE_MASK = 0xFFF;
@@ -38,6 +38,9 @@ public final class PatientIndex {
   /** An index with more entries than this empties its large tables. */
   private static final int MAX_ENTRIES = 16_384;
 
+  /** With this many, 6% of the new keys with old timestamps are decided against the image. */
+  private static final int MAX_KEY_FINGERPRINTS = MAX_ENTRIES / 4;
+
   private static final long MAX_KEY_SECONDS = 0xFFFFFFFFL;
 
   private LongArray words;
@@ -48,6 +51,7 @@ public final class PatientIndex {
   private int purgedRecordCount;
   private int keyCount;
   private int stampCount;
+  private int fingerprintCount;
   private long patientBytesBound;
   private long recordBytesBound;
   private long keyHorizonMillis;
@@ -57,6 +61,9 @@ public final class PatientIndex {
 
   /** Keys with timestamps up to this second can be missing. */
   private long trimmedKeySeconds = -1;
+
+  /** Keys with timestamps up to this second can have only a fingerprint. */
+  private long compactedKeySeconds = -1;
 
   private boolean lacksUntimedKeys;
   private boolean lacksRecords;
@@ -82,6 +89,7 @@ public final class PatientIndex {
         records.size() + spareCount / 16,
         keyCount + spareCount + MIN_SPARE_ENTRIES,
         expectedStamps + spareCount / 2 + MIN_SPARE_ENTRIES,
+        0,
         /* fillsChunks= */ isCached);
     for (RecordState record : records) {
       long recordHash = hashes.hashText(record.id);
@@ -178,7 +186,9 @@ public final class PatientIndex {
         keyMillis / 1000 >= MAX_KEY_SECONDS
             ? lacksUntimedKeys || trimmedKeySeconds >= MAX_KEY_SECONDS
             : keyMillis / 1000 <= trimmedKeySeconds;
-    return mayBeTrimmed || containsKey(keyHash, keyMillis);
+    return mayBeTrimmed
+        || containsKey(keyHash, keyMillis)
+        || (keyMillis / 1000 <= compactedKeySeconds && getKeyFingerprints().mayContain(keyHash));
   }
 
   /** Returns whether the patient has probably seen the key recently. */
@@ -204,7 +214,10 @@ public final class PatientIndex {
     return version < defaultStampVersion && getForeignVersion(recordHash, authorHash) > version;
   }
 
-  /** Drops about the oldest quarter of the stamps and keys. Returns false if too few remain. */
+  /**
+   * Drops about the oldest quarter of the stamps and keys. The keys leave fingerprints, because the
+   * timestamp of a queued write can precede them all. Returns false if too few remain.
+   */
   boolean trimHistory() {
     int previousCount = keyCount + stampCount;
     if (previousCount < MIN_ENTRIES_TO_TRIM) {
@@ -215,14 +228,21 @@ public final class PatientIndex {
     trimmedVersion = Math.max(trimmedVersion, getStamps().estimateLowerQuartile(getVersion));
     // A key without a timestamp can be repeated at any time.
     long keySeconds = getKeys().estimateLowerQuartile(getSeconds);
-    trimmedKeySeconds =
-        Math.max(trimmedKeySeconds, keySeconds == MAX_KEY_SECONDS ? -1 : keySeconds);
-    stampCount -= getStamps().clearEntries(getVersion, trimmedVersion);
-    keyCount -= getKeys().clearEntries(getSeconds, trimmedKeySeconds);
+    compactedKeySeconds =
+        Math.max(compactedKeySeconds, keySeconds == MAX_KEY_SECONDS ? -1 : keySeconds);
+    stampCount -= getStamps().removeEntries(getVersion, trimmedVersion).length;
+    long[] removedKeys = getKeys().removeEntries(getSeconds, compactedKeySeconds);
+    keyCount -= removedKeys.length;
     if (keyCount + stampCount == previousCount) {
       return false;
     }
-    resizeTables(recordCount + 1, keyCount + MIN_SPARE_ENTRIES, stampCount + MIN_SPARE_ENTRIES);
+    if (fingerprintCount + removedKeys.length > MAX_KEY_FINGERPRINTS) {
+      trimmedKeySeconds = Math.max(trimmedKeySeconds, compactedKeySeconds);
+      fingerprintCount = 0;
+      removedKeys = NO_KEYS;
+    }
+    resizeTables(
+        recordCount + 1, keyCount + MIN_SPARE_ENTRIES, stampCount + MIN_SPARE_ENTRIES, removedKeys);
     return true;
   }
 
@@ -311,15 +331,15 @@ public final class PatientIndex {
         lacksUntimedKeys |= seconds == MAX_KEY_SECONDS;
         trimmedKeySeconds = Math.max(trimmedKeySeconds, seconds % MAX_KEY_SECONDS);
       }
-      keyCount -= getKeys().clearEntries(_ -> 0, 0);
+      keyCount -= getKeys().removeEntries(_ -> 0, 0).length;
     }
     if (stampCount > MAX_ENTRIES / 4) {
       trimmedVersion = version;
-      stampCount -= getStamps().clearEntries(_ -> 0, 0);
+      stampCount -= getStamps().removeEntries(_ -> 0, 0).length;
     }
     if (recordCount > MAX_ENTRIES / 2) {
       lacksRecords = true;
-      recordCount -= getRecords().clearEntries(_ -> 0, 0);
+      recordCount -= getRecords().removeEntries(_ -> 0, 0).length;
     }
     growTables();
   }
@@ -372,12 +392,24 @@ public final class PatientIndex {
     return new HashTable(words, recordCapacity + keyCapacity, stampCapacity, STAMP_WIDTH);
   }
 
+  private FingerprintList getKeyFingerprints() {
+    return new FingerprintList(words, countHashTableWords(), fingerprintCount);
+  }
+
+  private int countHashTableWords() {
+    return recordCapacity + keyCapacity + stampCapacity * STAMP_WIDTH;
+  }
+
   private void allocateTables(
-      int expectedRecords, int expectedKeys, int expectedStamps, boolean fillsChunks) {
+      int expectedRecords,
+      int expectedKeys,
+      int expectedStamps,
+      int expectedFingerprints,
+      boolean fillsChunks) {
     recordCapacity = HashTable.selectCapacity(expectedRecords);
     keyCapacity = HashTable.selectCapacity(expectedKeys);
     stampCapacity = HashTable.selectCapacity(expectedStamps);
-    int wordCount = recordCapacity + keyCapacity + stampCapacity * STAMP_WIDTH;
+    int wordCount = countHashTableWords() + FingerprintList.countWords(expectedFingerprints);
     if (fillsChunks) {
       int spareWords =
           (int) NativeMemory.roundToChunks((long) Long.BYTES * wordCount) / Long.BYTES - wordCount;
@@ -395,17 +427,30 @@ public final class PatientIndex {
     resizeTables(
         recordCount * 9 / 8 + spareCount,
         keyCount * 5 / 4 + spareCount + MIN_SPARE_ENTRIES,
-        stampCount * 9 / 8 + spareCount + MIN_SPARE_ENTRIES);
+        stampCount * 9 / 8 + spareCount + MIN_SPARE_ENTRIES,
+        NO_KEYS);
   }
 
-  private void resizeTables(int expectedRecords, int expectedKeys, int expectedStamps) {
+  /** Also adds the fingerprints of {@code removedKeys}. */
+  private void resizeTables(
+      int expectedRecords, int expectedKeys, int expectedStamps, long[] removedKeys) {
     HashTable records = getRecords();
     HashTable keys = getKeys();
     HashTable stamps = getStamps();
-    allocateTables(expectedRecords, expectedKeys, expectedStamps, /* fillsChunks= */ true);
+    FingerprintList fingerprints = getKeyFingerprints();
+    allocateTables(
+        expectedRecords,
+        expectedKeys,
+        expectedStamps,
+        fingerprintCount + removedKeys.length,
+        /* fillsChunks= */ true);
     records.copyEntries(getRecords());
     keys.copyEntries(getKeys());
     stamps.copyEntries(getStamps());
+    fingerprints.copyFingerprints(getKeyFingerprints());
+    for (long key : removedKeys) {
+      fingerprintCount = getKeyFingerprints().appendHash(key).count();
+    }
     records.words().free();
   }
 

@@ -11,7 +11,9 @@ import io.epochsync.core.command.Decision;
 import io.epochsync.core.command.WriteOutcome;
 import io.epochsync.core.model.Author;
 import io.epochsync.core.model.FeatureLevel;
+import io.epochsync.core.patient.IdempotencyKeys;
 import io.epochsync.core.patient.PatientCopy;
+import io.epochsync.core.patient.WriteView;
 import io.epochsync.core.testing.CountingQuota;
 import io.epochsync.core.testing.TestCluster;
 import io.epochsync.core.testing.TestReplica;
@@ -23,7 +25,10 @@ import io.epochsync.protocol.Operation;
 import io.epochsync.protocol.Operations;
 import java.util.List;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A leader's decisions hold exactly if the state that they assume comes about. */
 final class DecisionTest {
@@ -182,6 +187,45 @@ final class DecisionTest {
         .isFalse();
     assertThat(commitWrite(decideWrite(NURSE, oldKey, 0))).isEqualTo(createApplied(1, true));
     assertThat(commitWrite(decideWrite(DOCTOR, "b", 0))).isEqualTo(createRefused(Reason.CONFLICT));
+  }
+
+  /** The largest count exceeds the capacity for fingerprints. */
+  @ParameterizedTest
+  @ValueSource(ints = {50, 500, 6_000})
+  void repeatedlyTrimmedIndexFindsEveryKey(int keyCount) {
+    List<String> keys = writeAndTrimKeys(keyCount);
+
+    for (int index = 0; index < keyCount; index++) {
+      assertThat(commitWrite(decideWrite(NURSE, keys.get(index), index)))
+          .isEqualTo(createApplied(index + 1, true));
+    }
+  }
+
+  @Test
+  void trimmedIndexDecidesANewKeyWithAnOldTimestampWithoutALoad() {
+    String queuedKey = createKey(-86_400);
+    writeAndTrimKeys(200);
+    Partition partition = cluster.getLeader(NORTH).getPartition();
+    WriteView view = partition.findCopy("north", "p1").getView();
+    long keyHash = partition.config.hashes().hashText(queuedKey);
+    long keyMillis = IdempotencyKeys.getTimestamp(queuedKey);
+
+    assertThat(view.getIndex().hasStampsAfter(1)).isFalse();
+    assertThat(
+            partition.store.findLoaded(
+                () -> view.findOutcome(queuedKey, keyHash, keyMillis) == null))
+        .isTrue();
+  }
+
+  private List<String> writeAndTrimKeys(int keyCount) {
+    List<String> keys = IntStream.range(0, keyCount).mapToObj(this::createKey).toList();
+    for (int index = 0; index < keyCount; index++) {
+      commitWrite(decideWrite(NURSE, keys.get(index), index));
+      if (index % 50 == 49) {
+        cluster.getLeader(NORTH).trimCaches();
+      }
+    }
+    return keys;
   }
 
   private String createKey(int seconds) {
