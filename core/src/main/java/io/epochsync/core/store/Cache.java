@@ -1,6 +1,7 @@
 package io.epochsync.core.store;
 
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +15,7 @@ public final class Cache {
   private final long budgetBytes;
   private long usedBytes;
   private int itemCount;
+  private BooleanSupplier spareItemEvictor = () -> false;
 
   /** The next item to visit in a circular list. */
   private @Nullable Item hand;
@@ -59,6 +61,14 @@ public final class Cache {
     this.budgetBytes = budgetBytes;
   }
 
+  /**
+   * Sets what evicts some of the items that were only loaded in advance, before any other item
+   * shrinks. It returns false if none is left.
+   */
+  public void setSpareItemEvictor(BooleanSupplier evictor) {
+    spareItemEvictor = evictor;
+  }
+
   public long getUsedBytes() {
     return usedBytes;
   }
@@ -78,6 +88,9 @@ public final class Cache {
 
   /** Visits a bounded number of items, while the cache exceeds its budget. */
   public void trim() {
+    if (usedBytes > budgetBytes && spareItemEvictor.getAsBoolean()) {
+      return;
+    }
     for (long count = Math.min(MAX_VISITS_PER_TRIM, 2L * itemCount);
         count > 0 && usedBytes > budgetBytes;
         count--) {

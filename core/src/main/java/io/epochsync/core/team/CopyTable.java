@@ -3,7 +3,9 @@ package io.epochsync.core.team;
 import io.epochsync.core.model.Hashes;
 import io.epochsync.core.patient.PatientCopy;
 import io.epochsync.protocol.Mutation;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +26,10 @@ final class CopyTable {
 
   CopyTable(Hashes hasher) {
     this.hasher = hasher;
+  }
+
+  Stream<PatientCopy> streamCopies() {
+    return Arrays.stream(copies).flatMap(Stream::ofNullable);
   }
 
   /** Returns the copy of each mutation's patient. Separate loops let the cache misses overlap. */

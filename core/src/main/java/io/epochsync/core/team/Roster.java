@@ -105,6 +105,10 @@ final class Roster {
         .filter(Objects::nonNull);
   }
 
+  void discardViews() {
+    loadedCopies.streamCopies().forEach(PatientCopy::discardView);
+  }
+
   void addCopy(PatientCopy copy) {
     copies.add(copy);
     loadedCopies.add(copy);

@@ -208,6 +208,11 @@ public final class Team extends Persistent {
     return roster.streamAdmittedAfter(epoch);
   }
 
+  /** See {@link PatientCopy#discardView}. */
+  public void discardViews() {
+    roster.discardViews();
+  }
+
   /** Returns the newest admissions that are in memory, newest first. */
   public Stream<PatientCopy> streamLoadedAdmissions() {
     return roster.streamLoadedAdmissions();

@@ -3,6 +3,7 @@ package io.epochsync.core.team;
 import static io.epochsync.core.testing.TestCluster.NORTH;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochsync.core.patient.PatientCopy;
 import io.epochsync.core.store.Cache;
 import io.epochsync.core.testing.TestCluster;
 import io.epochsync.core.testing.TestReplica;
@@ -15,6 +16,20 @@ final class RosterTest {
 
   private final TestCluster cluster = new TestCluster();
   private final TestReplica replica = cluster.getLeader(NORTH);
+
+  @Test
+  void discardsViewsWhoseAdmissionsAreNotInMemory() {
+    cluster.assignPatient("p1", NORTH);
+    replica.writeCheckpoint();
+    replica.reloadPartition();
+    Team team = cluster.getTeam(NORTH);
+    PatientCopy copy = team.findCopy("p1").getView().getCopy();
+    assertThat(team.streamLoadedAdmissions()).isEmpty();
+
+    team.discardViews();
+
+    assertThat(copy.hasView()).isFalse();
+  }
 
   @Test
   void lookupDoesNotLoadThePurgedRecordsOfOtherPatients() {

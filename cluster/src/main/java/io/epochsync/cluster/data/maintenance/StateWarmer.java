@@ -87,6 +87,7 @@ public final class StateWarmer {
     this.router = router;
     this.caches = caches;
     this.bulkLoad = bulkLoad;
+    caches.indexes().setSpareItemEvictor(this::discardSpareViews);
   }
 
   public void schedule() {
@@ -146,19 +147,10 @@ public final class StateWarmer {
   private void startPass() {
     Map<Target, Long> previous = visitedEpochs;
     visitedEpochs = new HashMap<>();
-    boolean hasSpareIndexBytes = caches.indexes().isBelow(MAX_SPARE_FRACTION);
     List<Target> due = new ArrayList<>();
     for (PartitionReplica replica : replicas.values()) {
       Role role = getRole(replica);
-      if (role != Role.LEADER
-          && !hasSpareIndexBytes
-          && partitionsWithViews.remove(replica.partition)) {
-        replica
-            .getState()
-            .getTeams()
-            .forEach(team -> team.streamLoadedAdmissions().forEach(PatientCopy::discardView));
-        hasSpareIndexBytes = caches.indexes().isBelow(MAX_SPARE_FRACTION);
-      } else if (role == Role.LEADER) {
+      if (role == Role.LEADER) {
         partitionsWithViews.add(replica.partition);
       }
       for (Team team : replica.getState().getTeams()) {
@@ -235,12 +227,31 @@ public final class StateWarmer {
         : Role.FOLLOWER;
   }
 
-  /** A full cache takes more of a leader's views by trimming the history of the others. */
+  /** Discards the views of one follower, so that no leader's view loses history for them. */
+  private boolean discardSpareViews() {
+    PartitionReplica follower = findFollowerWithViews();
+    if (follower == null) {
+      return false;
+    }
+    partitionsWithViews.remove(follower.partition);
+    follower.getState().getTeams().forEach(Team::discardViews);
+    return true;
+  }
+
+  private @Nullable PartitionReplica findFollowerWithViews() {
+    return replicas.values().stream()
+        .filter(replica -> !replica.isLeader() && partitionsWithViews.contains(replica.partition))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** In a full cache, a leader's views displace those of followers, and then old history. */
   private boolean hasSpaceForViews(Role role) {
     Cache indexes = caches.indexes();
     return switch (role) {
       case LEADER ->
           indexes.isBelow(MAX_SPARE_FRACTION)
+              || findFollowerWithViews() != null
               || indexes.getItemCount() < indexes.getBudgetBytes() / WriteView.TRIMMED_BYTES;
       case SUCCESSOR -> indexes.isBelow(MAX_SUCCESSOR_FRACTION);
       case FOLLOWER -> false;
