@@ -46,6 +46,7 @@ final class BackupTest {
 
   private final Path directory;
   private final Archive archive;
+  private Duration interval = DAY;
 
   BackupTest(@TempDir Path directory) throws IOException {
     this.directory = directory;
@@ -212,11 +213,29 @@ final class BackupTest {
   }
 
   @Test
-  void reportsNoExpiryBeforeTheNextSnapshot() throws Exception {
+  void reportsNoExpiryBeforeTheNextSnapshotCanBeComplete() throws Exception {
     runOnce(Duration.ofHours(1));
 
     BackupCatalog.Backup backup = source.report.backups().getFirst();
-    assertThat(backup.expiresMillis() - backup.startedMillis()).isEqualTo(DAY.toMillis());
+    assertThat(backup.expiresMillis() - backup.startedMillis()).isEqualTo(2 * DAY.toMillis());
+  }
+
+  @Test
+  void postponesTheExpiryWhileTheNextSnapshotIsLate() throws Exception {
+    runOnce(Duration.ZERO);
+    source.interceptor =
+        cursor -> {
+          if (cursor.isInSnapshot()) {
+            Tasks.sleepMillis(Long.MAX_VALUE);
+          }
+        };
+    interval = Duration.ofMillis(10);
+
+    archiveChanges();
+
+    assertThat(source.report.backups())
+        .hasSize(2)
+        .allMatch(backup -> backup.expiresMillis() > source.report.archivedMillis());
   }
 
   @Test
@@ -308,7 +327,7 @@ final class BackupTest {
 
   private BackupRunner createRunner(Archive files, Duration retention, boolean isContinuous) {
     return new BackupRunner(
-        files, source, new BackupRunner.Policy(DAY, retention, isContinuous), _ -> {});
+        files, source, new BackupRunner.Policy(interval, retention, isContinuous), _ -> {});
   }
 
   private void runOnce(Duration retention) throws IOException {

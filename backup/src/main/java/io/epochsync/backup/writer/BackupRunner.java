@@ -262,11 +262,18 @@ public final class BackupRunner {
     return new BackupCatalog.Backup(startedMillis, startedMillis + policy.retention.toMillis());
   }
 
-  /** A backup that no complete one has replaced stays at least until the next snapshot. */
+  /**
+   * A backup stays until a later one is complete. The expiry allows the next snapshot a whole
+   * interval, and moves before it is reached.
+   */
   private BackupCatalog.Backup describeBackup(BackupState state) {
     boolean isReplaced =
         backups.tailMap(state.id(), false).values().stream().anyMatch(BackupState::isComplete);
-    long replacementMillis = isReplaced ? 0 : state.startedMillis() + policy.interval.toMillis();
+    long intervalMillis = Math.max(1, policy.interval.toMillis());
+    long passedIntervalCount =
+        Math.max(0, System.currentTimeMillis() - state.startedMillis()) / intervalMillis;
+    long replacementMillis =
+        isReplaced ? 0 : state.startedMillis() + (passedIntervalCount + 2) * intervalMillis;
     return new BackupCatalog.Backup(
         state.startedMillis(), Math.max(state.expiresMillis(), replacementMillis));
   }
