@@ -135,13 +135,17 @@ final class AccessRules {
     Assignment assignment = new Assignment(epoch, home, teams);
     entry.patient = new PatientEntry(assignment, List.of(), sourceVersion, null);
     // The home starts alone, and then admits the other teams as in any reassignment.
+    // From feature level 3 on, it omits them itself, because its export log needs all teams.
+    Assignment announced =
+        featureLevel.getAsInt() < FeatureLevel.DEPENDENT_WRITES
+            ? assignment.withOnlyHome()
+            : assignment;
     sender.sendMessage(
         home.partition(),
         new Message.Admit(
             home.name(),
             entry.target.id(),
-            new PatientCopy.Transfer(
-                PatientCopy.Role.HOME, new Assignment(epoch, home, List.of(home)), 0, image)));
+            new PatientCopy.Transfer(PatientCopy.Role.HOME, announced, 0, image)));
     if (teams.size() > 1) {
       sender.sendMessage(
           home.partition(), new Message.Reassign(home.name(), entry.target.id(), assignment));

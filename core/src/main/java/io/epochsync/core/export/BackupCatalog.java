@@ -5,8 +5,9 @@ import io.epochsync.core.store.ChangeTracker;
 import io.epochsync.core.store.Store;
 import io.epochsync.core.store.Table;
 import java.util.List;
-import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +23,7 @@ public final class BackupCatalog {
   private static final RecordCodec<Report> CODEC = RecordCodec.of(Report.class);
 
   private final ChangeTracker changes;
-  private final Map<String, Report> reportsByTarget = new TreeMap<>();
+  private final NavigableMap<String, Report> reportsByTarget = new TreeMap<>();
 
   /** One backup, which has no data that was purged before {@code startedMillis}. */
   public record Backup(long startedMillis, long expiresMillis) {}
@@ -44,8 +45,16 @@ public final class BackupCatalog {
         store, CODEC, report -> reportsByTarget.put(report.target, report));
   }
 
-  /** A report without backups removes its target. */
-  public void putReport(Report report) {
+  /** Returns the reports whose targets follow {@code target}, in their order. */
+  public Stream<Report> streamReportsAfter(String target) {
+    return reportsByTarget.tailMap(target, false).values().stream();
+  }
+
+  /**
+   * Returns whether the target's backups have changed. A report without backups removes its target.
+   */
+  public boolean putReport(Report report) {
+    Report previous = reportsByTarget.get(report.target);
     byte[] key = Table.BACKUP_REPORT.createKey(report.target);
     if (report.backups.isEmpty()) {
       reportsByTarget.remove(report.target);
@@ -54,6 +63,7 @@ public final class BackupCatalog {
       reportsByTarget.put(report.target, report);
       changes.getNextCheckpoint().putRow(key, CODEC, report);
     }
+    return !report.backups.equals(previous == null ? List.of() : previous.backups);
   }
 
   /** Returns how far the most recent target is behind {@code nowMillis}, or 0 if there is none. */

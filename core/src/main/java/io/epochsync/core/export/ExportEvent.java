@@ -6,11 +6,11 @@ import io.epochsync.core.directory.LegalHold;
 import io.epochsync.core.directory.PatientEntry;
 import io.epochsync.core.directory.Purge;
 import io.epochsync.core.model.Hashes;
-import io.epochsync.core.model.TeamRef;
 import io.epochsync.core.patient.Assignment;
 import io.epochsync.core.patient.DetachedPatient;
 import io.epochsync.core.patient.JournalEntry;
 import io.epochsync.core.patient.PatientImage;
+import io.epochsync.core.team.DeviceSync;
 import io.epochsync.protocol.Operations;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +28,8 @@ public sealed interface ExportEvent {
       case UserAccess access -> access.listing().user();
       case FencedPurge fenced -> fenced.purge().patient();
       case Audit audit -> audit.event().target().id();
+      case DeviceStore store -> store.sync().team();
+      case BackupReport backups -> backups.report().target();
     };
   }
 
@@ -37,11 +39,11 @@ public sealed interface ExportEvent {
   }
 
   /**
-   * A new patient, whose home is {@code team}.
+   * A new patient, and all teams for which it was created.
    *
    * @param purgedRecords what later purges have removed from {@code image}
    */
-  record Creation(String patient, TeamRef team, byte[] image, List<String> purgedRecords)
+  record Creation(String patient, Assignment assignment, byte[] image, List<String> purgedRecords)
       implements ExportEvent {
     /** Returns a {@code CREATE} operation for each record. */
     public Operations readRecords(Hashes hashes) {
@@ -87,4 +89,10 @@ public sealed interface ExportEvent {
 
   /** An event of the audit trail. */
   record Audit(AuditEvent event) implements ExportEvent {}
+
+  /** A row of a team's device registry. The kind {@code TEAM_REMOVED} deletes the row. */
+  record DeviceStore(DeviceSync sync) implements ExportEvent {}
+
+  /** The backups in one target. */
+  record BackupReport(BackupCatalog.Report report) implements ExportEvent {}
 }

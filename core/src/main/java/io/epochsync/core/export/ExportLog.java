@@ -12,6 +12,7 @@ import io.epochsync.core.store.Checkpoint;
 import io.epochsync.core.store.Persistent;
 import io.epochsync.core.store.Store;
 import io.epochsync.core.store.Table;
+import io.epochsync.core.team.DeviceSync;
 import io.epochsync.protocol.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
@@ -149,6 +150,10 @@ public final class ExportLog extends Persistent
   @Override
   public void onPurgeFenced(Purge purge) {
     append(new ExportEvent.FencedPurge(purge));
+  }
+
+  public void onStoreChanged(DeviceSync row) {
+    append(new ExportEvent.DeviceStore(row));
   }
 
   /** Hides {@code records} of {@code patient}, or the whole patient if there are none. */

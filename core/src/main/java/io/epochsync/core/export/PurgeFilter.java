@@ -75,7 +75,7 @@ final class PurgeFilter {
         ? null
         : new ExportEvent.Creation(
             event.patient(),
-            event.team(),
+            event.assignment(),
             PatientImage.encodeNewPatient(creations.excludeRecords(records)),
             Lists.union(event.purgedRecords(), removed));
   }

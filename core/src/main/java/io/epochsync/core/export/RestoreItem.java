@@ -6,6 +6,7 @@ import io.epochsync.core.directory.Purge;
 import io.epochsync.core.patient.ContentChunk;
 import io.epochsync.core.patient.CopySummary;
 import io.epochsync.core.patient.HeldTotals;
+import io.epochsync.core.team.DeviceSync;
 import java.util.List;
 
 /**
@@ -29,6 +30,11 @@ public sealed interface RestoreItem {
   record TeamMember(String team, String user, List<String> revokedDevices) implements RestoreItem {}
 
   record LateNoteSetting(String team, boolean isEnabled) implements RestoreItem {}
+
+  /** A row of a team's device registry, with the access epoch of the lost history. */
+  record DeviceStore(DeviceSync sync) implements RestoreItem {}
+
+  record BackupReport(BackupCatalog.Report report) implements RestoreItem {}
 
   /** A purge whose data the cluster has never had. */
   record ErasedPurge(Purge purge) implements RestoreItem {}

@@ -161,7 +161,9 @@ record CommandPrefetcher(
       case RestoreItem.DirectoryUser entry -> prefetchTarget(Target.ofUser(entry.listing().user()));
       case RestoreItem.ErasedPurge erased ->
           partition.getDirectory().getPurgeLedger().prefetchRestore(prefetch, erased.purge());
+      case RestoreItem.DeviceStore store -> prefetchDevice(store.sync());
       case RestoreItem.TeamMember _,
+          RestoreItem.BackupReport _,
           RestoreItem.LateNoteSetting _,
           RestoreItem.RevokedDevice _,
           RestoreItem.AuditEntry _,

@@ -46,20 +46,7 @@ final class MessageApplier {
           partition.getDirectory().receiveReport(report.target(), timeMillis);
       case Message.ReportFindings report ->
           partition.getDirectory().receiveFindings(report.patient(), report.findings());
-      case Message.Admit admit -> {
-        ReceivedPatient received =
-            ReceivedPatient.unpackTransfer(admit.transfer(), partition.allocateContentId());
-        partition.changes.addBufferedBytes(admit.transfer().image().length);
-        admitPatient(admit.team(), admit.patient(), received, null);
-        partition
-            .getExportLog()
-            .append(
-                new ExportEvent.Creation(
-                    admit.patient(),
-                    admit.transfer().assignment().home(),
-                    admit.transfer().image(),
-                    List.of()));
-      }
+      case Message.Admit admit -> admitTransfer(admit);
       case Message.Announce announcement ->
           partition.incomingHandoffs.addAnnouncement(announcement, null);
       case Message.AnnounceHeld announced ->
@@ -118,6 +105,19 @@ final class MessageApplier {
     }
     announceRemoval(message);
     return true;
+  }
+
+  private void admitTransfer(Message.Admit admit) {
+    PatientCopy.Transfer transfer = admit.transfer();
+    ReceivedPatient received =
+        ReceivedPatient.unpackTransfer(transfer, partition.allocateContentId());
+    partition.changes.addBufferedBytes(transfer.image().length);
+    admitPatient(admit.team(), admit.patient(), received, null);
+    partition
+        .getExportLog()
+        .append(
+            new ExportEvent.Creation(
+                admit.patient(), transfer.assignment(), transfer.image(), List.of()));
   }
 
   private void announceRemoval(Message message) {

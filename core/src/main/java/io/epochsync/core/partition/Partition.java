@@ -205,6 +205,11 @@ public final class Partition {
             team, cursor.timeline(), Objects.requireNonNullElse(cursor.ancestors(), List.of()));
   }
 
+  /** Returns whether the partition was filled from a backup. */
+  public boolean isRestored() {
+    return restoreApplier.hasEnded();
+  }
+
   public AuditLog getAuditLog() {
     return auditLog;
   }
@@ -514,12 +519,22 @@ public final class Partition {
               .advancePurges(advance.purgeCount(), advance.stage(), timeMillis);
       case Command.RecordSyncs batch -> applyCommand(batch.toPulls(), timeMillis);
       case Command.RecordPulls batch ->
-          batch.syncs().forEach(sync -> getOrCreateTeam(sync.team()).recordSync(sync));
+          batch
+              .syncs()
+              .forEach(
+                  sync ->
+                      getOrCreateTeam(sync.team())
+                          .recordSync(sync)
+                          .forEach(exportLog::onStoreChanged));
       case Command.SetExport export -> {
         exportLog.setEnabled(export.isEnabled());
         changes.markDirty(getOrCreateTeam(TeamRef.getUnassigned(config.partition()).name()));
       }
-      case Command.ReportBackups backup -> backups.putReport(backup.report());
+      case Command.ReportBackups backup -> {
+        if (backups.putReport(backup.report())) {
+          exportLog.append(new ExportEvent.BackupReport(backup.report()));
+        }
+      }
       case Command.Restore restore -> restoreApplier.applyItems(restore.items());
       case Command.TruncateExport truncate -> exportLog.truncate(truncate.offset());
       case Command.SetLateNotes(String team, boolean isEnabled, String actor) -> {

@@ -11,6 +11,7 @@ import io.epochsync.core.patient.PatientCopy;
 import io.epochsync.core.patient.ReceivedPatient;
 import io.epochsync.core.store.Store;
 import io.epochsync.core.store.Table;
+import io.epochsync.core.team.DeviceSync;
 import io.epochsync.core.team.Team;
 import java.util.List;
 
@@ -58,6 +59,9 @@ final class RestoreApplier {
       }
       case RestoreItem.LateNoteSetting(String team, boolean isEnabled) ->
           partition.getOrCreateTeam(team).setAcceptsLateNotes(isEnabled);
+      case RestoreItem.DeviceStore(DeviceSync sync) ->
+          partition.getOrCreateTeam(sync.team()).getDeviceRegistry().restoreRow(sync);
+      case RestoreItem.BackupReport backups -> partition.getBackups().putReport(backups.report());
       case RestoreItem.ErasedPurge(Purge purge) -> directory.getPurgeLedger().restorePurge(purge);
       case RestoreItem.AuditEntry(long sequence, AuditEvent event) -> {
         if (sequence == partition.getAuditLog().getEntryCount()) {
@@ -66,6 +70,7 @@ final class RestoreApplier {
       }
       case RestoreItem.End _ -> {
         hasEnded = true;
+        partition.getTeams().forEach(Team::finishRestore);
         partition
             .changes
             .getNextCheckpoint()

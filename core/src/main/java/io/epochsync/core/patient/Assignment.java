@@ -24,4 +24,8 @@ public record Assignment(long epoch, TeamRef home, List<TeamRef> teams) {
   public List<String> getTeamNames() {
     return teams.stream().filter(team -> !team.isUnassigned()).map(TeamRef::name).toList();
   }
+
+  public Assignment withOnlyHome() {
+    return new Assignment(epoch, home, List.of(home));
+  }
 }

@@ -6,6 +6,7 @@ import java.util.List;
 public record ReceivedPatient(CopySummary summary, PatientContent content) {
   /**
    * Decodes the image only if it has the format of feature level 1. Any other is of a new patient.
+   * Only a new patient arrives as a home, which has no mirrors yet.
    */
   public static ReceivedPatient unpackTransfer(PatientCopy.Transfer transfer, long contentId) {
     LegacyImage image =
@@ -13,7 +14,9 @@ public record ReceivedPatient(CopySummary summary, PatientContent content) {
     return new ReceivedPatient(
         new CopySummary(
             transfer.role(),
-            transfer.assignment(),
+            transfer.role() == PatientCopy.Role.HOME
+                ? transfer.assignment().withOnlyHome()
+                : transfer.assignment(),
             image == null ? 0 : image.version(),
             transfer.keyHorizonMillis(),
             image == null ? List.of() : image.listHeldWrites(),

@@ -31,6 +31,8 @@ public record ExportCursor(
     USER_ACCESS,
     PURGES,
     AUDIT,
+    DEVICE_STORES,
+    BACKUP_REPORTS,
     CHANGES
   }
 

@@ -58,6 +58,10 @@ public record ExportPlanner(Partition state, ExportCursor cursor, int maxBytes, 
           planEntries(directory.streamUsersAfter(after).map(ExportEvent.UserAccess::new));
       case PURGES -> planPurges(directory.getPurgeLedger());
       case AUDIT -> planAudit();
+      case DEVICE_STORES -> planStores();
+      case BACKUP_REPORTS ->
+          planEntries(
+              state.getBackups().streamReportsAfter(after).map(ExportEvent.BackupReport::new));
       case CHANGES -> planChanges();
     };
   }
@@ -136,6 +140,26 @@ public record ExportPlanner(Partition state, ExportCursor cursor, int maxBytes, 
             .limit(MAX_PAGE_ITEMS)
             .map(event -> new Item(event, new ExportCursor.Key("", event.getSubject(), 0, 0)))
             .toList();
+    return planItems(_ -> items.stream());
+  }
+
+  private Plan planStores() {
+    ExportCursor.Key after = cursor.after();
+    List<Item> items = new ArrayList<>();
+    for (Team team : state.getTeams()) {
+      int order = team.getName().compareTo(after.team());
+      if (order >= 0 && items.size() < MAX_PAGE_ITEMS) {
+        team.getDeviceRegistry()
+            .streamDevicesAfter(order == 0 ? after.id() : "")
+            .limit(MAX_PAGE_ITEMS - items.size())
+            .map(
+                sync ->
+                    new Item(
+                        new ExportEvent.DeviceStore(sync),
+                        new ExportCursor.Key(sync.team(), sync.formatPosition(), 0, 0)))
+            .forEach(items::add);
+      }
+    }
     return planItems(_ -> items.stream());
   }
 

@@ -79,13 +79,17 @@ final class PatientArchive {
       case ExportEvent.State state -> {
         bases.add(state.content());
         purgedRecords.addAll(state.content().purgedRecords());
-        archivedAssignment = state.assignment();
+        if (archivedAssignment == null || archivedAssignment.epoch() < state.assignment().epoch()) {
+          archivedAssignment = state.assignment();
+        }
       }
       case ExportEvent.Creation creation -> {
         bases.add(DetachedPatient.ofImage(creation.image(), hashes));
         purgedRecords.addAll(creation.purgedRecords());
-        if (archivedAssignment == null) {
-          archivedAssignment = new Assignment(1, creation.team(), List.of(creation.team()));
+        // A state of the same epoch can precede the admission of the mirrors.
+        if (archivedAssignment == null
+            || archivedAssignment.epoch() <= creation.assignment().epoch()) {
+          archivedAssignment = creation.assignment();
         }
       }
       case ExportEvent.Entry event -> {
@@ -106,7 +110,10 @@ final class PatientArchive {
         purgedRecords.addAll(purge.records());
         purgeId = purgeId == null && purge.records().isEmpty() ? purge.id() : purgeId;
       }
-      case ExportEvent.UserAccess _, ExportEvent.Audit _ ->
+      case ExportEvent.UserAccess _,
+          ExportEvent.Audit _,
+          ExportEvent.DeviceStore _,
+          ExportEvent.BackupReport _ ->
           throw new IllegalArgumentException(record.event() + " is not an event of a patient");
     }
   }

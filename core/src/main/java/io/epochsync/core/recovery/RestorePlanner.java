@@ -8,6 +8,7 @@ import io.epochsync.core.directory.PatientEntry;
 import io.epochsync.core.directory.Purge;
 import io.epochsync.core.directory.Target;
 import io.epochsync.core.directory.UserEntry;
+import io.epochsync.core.export.BackupCatalog;
 import io.epochsync.core.export.ExportEvent;
 import io.epochsync.core.export.ExportRecord;
 import io.epochsync.core.export.RestoreItem;
@@ -21,6 +22,7 @@ import io.epochsync.core.patient.DetachedPatient;
 import io.epochsync.core.patient.HeldTotals;
 import io.epochsync.core.patient.PatientCopy;
 import io.epochsync.core.patient.PatientImage;
+import io.epochsync.core.team.DeviceSync;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -30,8 +32,9 @@ import java.util.Objects;
 import java.util.TreeMap;
 
 /**
- * Turns the archived records of some patients and users into the items that restore them. It needs
- * all records of each, with those of one stream in their order. Not thread-safe.
+ * Turns the archived records of some patients, users, teams and backup targets into the items that
+ * restore them. It needs all records of each, with those of one stream in their order. Not
+ * thread-safe.
  */
 public final class RestorePlanner {
   private final Hashes hashes;
@@ -41,6 +44,8 @@ public final class RestorePlanner {
   private final Map<String, PatientArchive> patients = new TreeMap<>();
   private final Map<String, Directory.UserListing> users = new TreeMap<>();
   private final Map<String, Purge> purges = new TreeMap<>();
+  private final Map<String, DeviceSync> stores = new TreeMap<>();
+  private final Map<String, BackupCatalog.Report> reports = new TreeMap<>();
   private final List<AuditEvent> auditEvents = new ArrayList<>();
   private final Map<Integer, List<RestoreItem>> itemsByPartition = new TreeMap<>();
   private int lostWriteCount;
@@ -64,7 +69,8 @@ public final class RestorePlanner {
   public static List<TeamRef> listTeams(ExportEvent event) {
     List<TeamRef> teams =
         switch (event) {
-          case ExportEvent.Creation creation -> List.of(creation.team());
+          case ExportEvent.Creation creation -> creation.assignment().teams();
+          case ExportEvent.DeviceStore store -> List.of(new TeamRef(store.sync().team(), 0));
           case ExportEvent.State state -> state.assignment().teams();
           case ExportEvent.PatientAccess access -> access.entry().getCurrentAndFormerTeams();
           case ExportEvent.UserAccess(Directory.UserListing user) ->
@@ -91,6 +97,10 @@ public final class RestorePlanner {
     switch (record.event()) {
       case ExportEvent.UserAccess(Directory.UserListing user) -> users.put(user.user(), user);
       case ExportEvent.Audit audit -> addAuditEvent(audit.event());
+      case ExportEvent.DeviceStore(DeviceSync sync) ->
+          stores.put(sync.team() + " " + sync.formatPosition(), sync);
+      case ExportEvent.BackupReport(BackupCatalog.Report report) ->
+          reports.put(report.target(), report);
       default -> {
         if (record.event() instanceof ExportEvent.FencedPurge(Purge purge)) {
           purges.put(purge.id(), purge);
@@ -107,6 +117,10 @@ public final class RestorePlanner {
     patients.forEach(this::planPatient);
     users.forEach(this::planUser);
     purges.values().forEach(this::planPurge);
+    stores.values().forEach(this::planStore);
+    reports
+        .values()
+        .forEach(report -> addItem(BackupCatalog.PARTITION, new RestoreItem.BackupReport(report)));
     auditEvents.sort(Comparator.comparingLong(AuditEvent::timeMillis));
     Map<Integer, Long> eventCounts = new HashMap<>();
     for (AuditEvent event : auditEvents) {
@@ -253,6 +267,14 @@ public final class RestorePlanner {
     addItem(
         Purge.findPartition(purge.id(), partitionCount).orElseThrow(),
         new RestoreItem.ErasedPurge(purge.withTeams(mapTeams(purge.patient(), purge.teams()))));
+  }
+
+  private void planStore(DeviceSync sync) {
+    if (sync.kind() != DeviceSync.Kind.TEAM_REMOVED) {
+      addItem(
+          requireNonNull(teamsByName.get(sync.team())).partition(),
+          new RestoreItem.DeviceStore(sync));
+    }
   }
 
   private void addItem(int partition, RestoreItem item) {

@@ -8,6 +8,8 @@ import io.epochsync.core.store.PagedMap;
 import io.epochsync.core.store.RowValue;
 import io.epochsync.core.store.Store;
 import io.epochsync.core.store.Table;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -74,38 +76,55 @@ public final class DeviceRegistry {
     return isSignificant(sync);
   }
 
-  /** Replicas report pulls in any order, so neither the epoch nor the time goes back. */
-  public void recordSync(DeviceSync reported) {
+  /** Adds a row of a backup. Its store has confirmed no removal of the new history. */
+  public void restoreRow(DeviceSync row) {
+    devices.put(
+        createValue(
+            new DeviceSync(
+                team, row.reader(), row.kind(), 0, row.timeMillis(), row.store(), row.client())));
+  }
+
+  /**
+   * Returns the changed rows, and a deleted one with the kind {@code TEAM_REMOVED}. Replicas report
+   * pulls in any order, so neither the epoch nor the time goes back.
+   */
+  public List<DeviceSync> recordSync(DeviceSync reported) {
     DeviceSync sync = limitStores(reported);
     if (sync.kind() == DeviceSync.Kind.REMOVAL_CONFIRMED && findStoreWithCopy(sync) == null) {
       // Any user can send such a pull for any team.
-      return;
+      return List.of();
     }
     // A store that arrives with a cursor has pulled before, when its client sent no store ID.
     boolean isUpgraded =
         sync.store() != null
             && sync.kind() != DeviceSync.Kind.STARTED
             && devices.find(sync.formatPosition()) == null;
+    List<DeviceSync> changedRows = new ArrayList<>(1);
     String devicePosition = DeviceSync.formatDevicePosition(sync.reader());
     if ((isUpgraded || sync.kind() == DeviceSync.Kind.TEAM_REMOVED)
         && devices.find(devicePosition) != null) {
       devices.remove(devicePosition);
+      changedRows.add(
+          new DeviceSync(
+              team, sync.reader(), DeviceSync.Kind.TEAM_REMOVED, 0, sync.timeMillis(), null, null));
     }
     if (sync.kind() != DeviceSync.Kind.TEAM_REMOVED) {
       DeviceSync known = findStoreWithCopy(sync);
-      devices.put(
-          createValue(
-              known == null
-                  ? sync
-                  : new DeviceSync(
-                      team,
-                      known.reader(),
-                      sync.kind(),
-                      computeEpoch(known, sync),
-                      Math.max(known.timeMillis(), sync.timeMillis()),
-                      known.store(),
-                      sync.client())));
+      DeviceSync row =
+          known == null
+              ? sync
+              : new DeviceSync(
+                  team,
+                  known.reader(),
+                  sync.kind(),
+                  computeEpoch(known, sync),
+                  Math.max(known.timeMillis(), sync.timeMillis()),
+                  known.store(),
+                  sync.client());
+      devices.put(createValue(row));
+      changedRows.add(row);
     }
+    return changedRows;
   }
 
   private DeviceSync limitStores(DeviceSync sync) {

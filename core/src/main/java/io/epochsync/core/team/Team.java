@@ -31,6 +31,9 @@ import org.jspecify.annotations.Nullable;
  * next access epoch. Owned by the state thread.
  */
 public final class Team extends Persistent {
+  /** After a restore of a backup, this access epoch stands for all removals of the lost history. */
+  public static final long RESTORE_EPOCH = 1;
+
   private static final RecordCodec<Row> ROW_CODEC = RecordCodec.of(Row.class);
   private static final RecordCodec<Member> MEMBER_CODEC = RecordCodec.of(Member.class);
 
@@ -258,11 +261,18 @@ public final class Team extends Persistent {
 
   /**
    * Ignores a confirmed removal that a new grant has overtaken, as the store may have a new copy.
+   * Returns what {@link DeviceRegistry#recordSync} does.
    */
-  public void recordSync(DeviceSync sync) {
-    if (sync.kind() != DeviceSync.Kind.REMOVAL_CONFIRMED || findDenial(sync.reader()) != null) {
-      getDeviceRegistry().recordSync(sync);
-    }
+  public List<DeviceSync> recordSync(DeviceSync sync) {
+    return (sync.kind() != DeviceSync.Kind.REMOVAL_CONFIRMED || findDenial(sync.reader()) != null)
+        ? getDeviceRegistry().recordSync(sync)
+        : List.of();
+  }
+
+  /** Makes every later cursor confirm {@link #RESTORE_EPOCH}, also in a team without patients. */
+  public void finishRestore() {
+    accessEpoch = Math.max(accessEpoch, RESTORE_EPOCH);
+    changes.markDirty(this);
   }
 
   public void grantMembership(String user, List<String> revokedDevices) {

@@ -12,12 +12,15 @@ import io.epochsync.core.directory.AccessOperation;
 import io.epochsync.core.directory.AccessOutcome;
 import io.epochsync.core.directory.PatientEntry;
 import io.epochsync.core.directory.Target;
+import io.epochsync.core.export.BackupCatalog;
 import io.epochsync.core.export.ExportEvent;
 import io.epochsync.core.export.ExportRecord;
 import io.epochsync.core.export.RestoreItem;
 import io.epochsync.core.model.Author;
 import io.epochsync.core.model.TeamRef;
 import io.epochsync.core.patient.PatientCopy;
+import io.epochsync.core.patient.PatientImage;
+import io.epochsync.core.team.DeviceSync;
 import io.epochsync.core.testing.MarkerScanner;
 import io.epochsync.core.testing.TestCluster;
 import io.epochsync.core.testing.TestReader;
@@ -276,6 +279,72 @@ final class RestoreTest {
   }
 
   @Test
+  void keepsAllTeamsOfAnImportThatOnlyItsHomesStreamShows() {
+    takeSnapshot();
+    cluster.runOperation(
+        Target.ofPatient("new"),
+        new AccessOperation.CreatePatient(
+            List.of(NORTH, SOUTH), PatientImage.encodeNewPatient(Operations.EMPTY)));
+    exporter.readStream(NORTH.partition()).stream()
+        .filter(event -> event instanceof ExportEvent.Creation)
+        .forEach(archive::add);
+
+    restoreArchive();
+
+    assertThat(restored.getTeam(NEW_NORTH).findCopy("new").getMirrors()).containsExactly(NEW_SOUTH);
+    assertThat(restored.getTeam(NEW_SOUTH).findCopy("new")).isNotNull();
+  }
+
+  @Test
+  void admitsAReservedPatientThatOnlyItsHomesStreamShows() {
+    takeSnapshot();
+    cluster.runOperation(Target.ofPatient("new"), new AccessOperation.ReservePatient());
+    exporter.readAllStreams().stream()
+        .filter(event -> event instanceof ExportEvent.Creation)
+        .forEach(archive::add);
+    restoreArchive();
+
+    restored.runOperation(
+        Target.ofPatient("new"),
+        new AccessOperation.CreatePatient(
+            List.of(NEW_NORTH), PatientImage.encodeNewPatient(Operations.EMPTY)));
+
+    assertThat(restored.getTeam(NEW_NORTH).findCopy("new")).isNotNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void keepsDeviceStoresWithoutTheirConfirmationsAndTheBackupsOfEveryTarget(boolean isInSnapshot) {
+    if (!isInSnapshot) {
+      takeSnapshot();
+    }
+    recordPull(NURSE, null);
+    recordPull(NURSE, "upgraded");
+    IntStream.range(0, 600)
+        .forEach(index -> recordPull(new Author("user" + index, "tablet"), "store"));
+    reportBackups("kept", new BackupCatalog.Backup(1, 100));
+    reportBackups("deleted", new BackupCatalog.Backup(1, 200));
+    reportBackups("deleted");
+    if (isInSnapshot) {
+      takeSnapshot();
+    }
+    archive.addAll(exporter.readAllStreams());
+
+    restoreArchive();
+
+    assertThat(restored.getTeam(NEW_NORTH).getDeviceRegistry().streamDevicesAfter(""))
+        .hasSize(601)
+        .allMatch(sync -> sync.hasCopy() && sync.accessEpoch() == 0 && sync.store() != null);
+    assertThat(
+            restored
+                .getLeader(BackupCatalog.PARTITION)
+                .getPartition()
+                .getBackups()
+                .findLastExpiry(1))
+        .isEqualTo(100);
+  }
+
+  @Test
   void ignoresItemsThatArriveAfterTheEnd() {
     takeSnapshot();
     restoreArchive();
@@ -297,6 +366,17 @@ final class RestoreTest {
   private Mutation createWrite(String name) {
     return Mutation.of(
         name, patient, Operations.of(Operation.create(name, createMarkedField(name))));
+  }
+
+  private void recordPull(Author reader, String store) {
+    DeviceSync sync = new DeviceSync("north", reader, DeviceSync.Kind.CONFIRMED, 1, 1, store, null);
+    cluster.commitCommand(NORTH.partition(), new Command.RecordPulls(List.of(sync)));
+  }
+
+  private void reportBackups(String target, BackupCatalog.Backup... backups) {
+    cluster.commitCommand(
+        BackupCatalog.PARTITION,
+        new Command.ReportBackups(new BackupCatalog.Report(target, 1, List.of(backups))));
   }
 
   private void takeSnapshot() {

@@ -31,7 +31,7 @@ public final class ExportDocuments {
   public static byte[] encodePage(ExportPage page, Hashes hashes) {
     ExportDocuments documents = new ExportDocuments(hashes);
     JsonOutput output = documents.output.writeSymbol('{').writeName("events").writeSymbol('[');
-    page.records().forEach(documents::writeRecord);
+    page.records().stream().filter(ExportDocuments::isPublic).forEach(documents::writeRecord);
     output.writeSymbol(']');
     Long heartbeatMillis = page.heartbeatMillis();
     documents.writeMembers(
@@ -43,6 +43,12 @@ public final class ExportDocuments {
                 "heartbeat",
                 heartbeatMillis == null ? null : Documents.formatTime(heartbeatMillis)));
     return output.writeSymbol('}').toByteArray();
+  }
+
+  /** Only a backup needs the other events. */
+  private static boolean isPublic(ExportRecord record) {
+    return !(record.event() instanceof ExportEvent.DeviceStore
+        || record.event() instanceof ExportEvent.BackupReport);
   }
 
   private void writeRecord(ExportRecord record) {
@@ -79,6 +85,8 @@ public final class ExportDocuments {
           writeObject("purge", AuditDocuments.describePurge(purge));
       case ExportEvent.Audit(AuditEvent event) ->
           writeObject("audit", AuditDocuments.describeEvent(event));
+      case ExportEvent.DeviceStore _, ExportEvent.BackupReport _ ->
+          throw new IllegalArgumentException(record.event() + " has no JSON form");
     }
     if (!record.isFromSnapshot()) {
       output.writeName("committedAt").writeTime(record.timeMillis());

@@ -150,12 +150,8 @@ final class Operator {
         awaitCall(change.description, change.call);
         AdminService.ImportedPatient imported = imports.get(change);
         if (imported != null) {
-          // The import skips a patient that was restored with only its first team.
+
           reimportedPatients.add(imported.patient());
-          awaitCall(
-              "assign " + imported.patient(),
-              (service, call) ->
-                  service.assignPatient(call, imported.patient(), imported.teams(), null));
         }
       }
     }

@@ -219,6 +219,11 @@ public final class DeviceConfirmations {
     // No cursor confirms the purge of a discarded write. The loss of its patient erases it too.
     boolean includesAll =
         HeldWrite.findPurgedKey(query.records) != null && team.findCopy(query.patient) != null;
+    // A restored access log lacks the removals of the lost history.
+    long requiredEpoch =
+        state.isRestored() && !includesDenied
+            ? Math.min(Math.max(removalEpoch, Team.RESTORE_EPOCH), team.getAccessEpoch())
+            : removalEpoch;
     List<DeviceSync> visited =
         team.getDeviceRegistry()
             .streamDevicesAfter(query.after)
@@ -230,7 +235,7 @@ public final class DeviceConfirmations {
             .filter(
                 device ->
                     includesAll
-                        || device.accessEpoch() < removalEpoch
+                        || device.accessEpoch() < requiredEpoch
                         || (includesDenied && team.findDenial(device.reader()) != null))
             .toList(),
         visited.size() < MAX_VISITED_DEVICES ? null : visited.getLast().formatPosition());
