@@ -47,6 +47,14 @@ public interface ClusterView {
   /** Completes when the cache has everything that the controller committed before the call. */
   CompletableFuture<Void> synchronize();
 
+  /**
+   * Records durably that this node's disk has no data of each partition's first {@code newCounts}
+   * purges. Returns false instead if it has not recorded {@code baseCounts}.
+   */
+  CompletableFuture<Boolean> advanceErasedCounts(List<Long> baseCounts, List<Long> newCounts);
+
+  List<TeamRef> listCachedTeams();
+
   /** Returns the base URL at which clients reach {@code node}. */
   String getClientUrl(int node);
 

@@ -55,6 +55,7 @@ public final class RpcTypes {
   public static final int EXPLAIN_CURSOR = 74;
   public static final int LIST_PURGES = 75;
   public static final int LIST_DEVICES = 76;
+  public static final int CHECK_ERASURE_RECORD = 77;
 
   // Administrators' calls.
   public static final int READ_CLOCK = 96;

@@ -22,6 +22,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Searches every simulated disk when a purge is reported as erased. */
 final class ErasureTest {
@@ -87,6 +89,52 @@ final class ErasureTest {
     assertThat(fixture.findMarkers()).contains("chart");
     stopped.wipeDisks();
     assertThat(fixture.findMarkers()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void nodeThatStartsFromAnOldCopyOfItsDiskErasesAgain(
+      boolean isCopiedDuringSweep, boolean hasLaterSweep) {
+    Fixture fixture = new Fixture(FOUR_NODES);
+    String purge = fixture.createAndPurgePatient();
+    SimulatedNode node = fixture.cluster.getNodes().get(2);
+    if (isCopiedDuringSweep) {
+      fixture.callAdminService(service -> service.startErasureSweep(AdminCall.of("admin")));
+      fixture.scheduler.runUntil(
+          "a checkpoint stores the data", 30_000, () -> !node.scanStores().isEmpty());
+    }
+    node.stopProcess();
+    fixture.awaitResult(node.getProcessExit());
+    SimulatedNode.Backup copy = node.createBackup();
+    node.startProcess();
+    fixture.awaitErasure(purge, HOUR_MILLIS);
+
+    node.restoreBackup(copy);
+    assertThat(scanNode(node)).contains("chart");
+    node.startProcess();
+    if (hasLaterSweep) {
+      fixture.callAdminService(service -> service.startErasureSweep(AdminCall.of("admin")));
+    }
+    fixture.scheduler.runFor(5_000);
+    node.cutPower();
+    node.startProcess();
+    fixture.scheduler.runFor(SWEEP_TIMEOUT_MILLIS);
+
+    assertThat(fixture.findMarkers()).isEmpty();
+  }
+
+  @Test
+  void neitherARestartNorAnEmptyDiskStartsASweep() {
+    Fixture fixture = new Fixture(FOUR_NODES);
+    fixture.awaitErasure(fixture.createAndPurgePatient(), HOUR_MILLIS);
+    String laterPurge = fixture.createAndPurgePatient();
+
+    fixture.cluster.getNodes().forEach(SimulatedNode::cutPower);
+    fixture.cluster.getNodes().getLast().wipeDisks();
+    fixture.cluster.getNodes().forEach(SimulatedNode::startProcess);
+    fixture.scheduler.runFor(SWEEP_TIMEOUT_MILLIS);
+
+    assertThat(fixture.readStatus(laterPurge).purge().stage()).isEqualTo(Purge.Stage.FENCED);
   }
 
   @Test

@@ -9,6 +9,7 @@ import io.epochsync.cluster.control.replica.ReplicaManager;
 import io.epochsync.cluster.control.rpc.ControllerClient;
 import io.epochsync.cluster.control.rpc.LeaderTable;
 import io.epochsync.cluster.control.state.ClusterState;
+import io.epochsync.cluster.control.state.ErasureRecord;
 import io.epochsync.cluster.control.state.HistoryRecord;
 import io.epochsync.cluster.control.state.NodeRecord;
 import io.epochsync.cluster.control.state.Placement;
@@ -32,6 +33,8 @@ final class CachedClusterView implements ClusterView {
   /** The result of {@link #getReplicaNodes}, and the inputs for which it is valid. */
   private record Route(long topologyVersion, int leaderNode, List<Integer> nodes) {}
 
+  private final Shard shard;
+  private final ErasureRecord erasureRecord;
   private final int localNode;
   private final ClusterState state;
   private final ReplicaManager replicas;
@@ -42,7 +45,13 @@ final class CachedClusterView implements ClusterView {
   private final @Nullable Route[] routes;
 
   CachedClusterView(
-      Shard shard, ShardStateCache cache, ControllerClient controller, ReplicaManager replicas) {
+      Shard shard,
+      ShardStateCache cache,
+      ControllerClient controller,
+      ReplicaManager replicas,
+      ErasureRecord erasureRecord) {
+    this.shard = shard;
+    this.erasureRecord = erasureRecord;
     this.replicas = replicas;
     synchronizer = () -> shard.callShard(Shard.MAIN_INDEX, controller::synchronizeCache);
     localNode = cache.getLocalNode();
@@ -70,6 +79,18 @@ final class CachedClusterView implements ClusterView {
   @Override
   public int getLocalNode() {
     return localNode;
+  }
+
+  @Override
+  public CompletableFuture<Boolean> advanceErasedCounts(
+      List<Long> baseCounts, List<Long> newCounts) {
+    return shard.callShard(
+        Shard.MAIN_INDEX, () -> erasureRecord.advanceCounts(baseCounts, newCounts));
+  }
+
+  @Override
+  public List<TeamRef> listCachedTeams() {
+    return state.listTeams("", Long.MAX_VALUE);
   }
 
   @Override

@@ -54,7 +54,9 @@ final class JoinedShard {
                     : new PartitionStorage(
                         loop, context.runtime().stores(), getDataPlane(), group));
     handover = new LeadershipHandover(loop, host.getRpc(), replicas);
-    view = new CachedClusterView(host.getShard(), cache, controller, replicas);
+    view =
+        new CachedClusterView(
+            host.getShard(), cache, controller, replicas, context.cache().getErasureRecord());
     dataPlane = context.dataPlaneFactory().createDataPlane(host, view);
   }
 

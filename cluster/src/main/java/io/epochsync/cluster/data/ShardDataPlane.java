@@ -27,6 +27,7 @@ import io.epochsync.cluster.data.admin.PurgeListing;
 import io.epochsync.cluster.data.admin.Purges;
 import io.epochsync.cluster.data.admin.ReviewHistory;
 import io.epochsync.cluster.data.erasure.DeviceConfirmations;
+import io.epochsync.cluster.data.erasure.OldDiskCheck;
 import io.epochsync.cluster.data.erasure.ShardEraser;
 import io.epochsync.cluster.data.erasure.SweepCoordinator;
 import io.epochsync.cluster.data.erasure.SweepPreparation;
@@ -271,6 +272,7 @@ final class ShardDataPlane implements DataPlane {
   private void startTasks() {
     CALLS.forEach(router::register);
     GateRequest.registerHandler(rpc, replicas);
+    new OldDiskCheck(rpc, view).registerHandler();
     new CheckpointScheduler(loop, host, config, replicas, caches, bulkLoad, decisions).schedule();
     new StateWarmer(loop, host, view, replicas, router, caches, bulkLoad).schedule();
     cacheWarmer.schedule();

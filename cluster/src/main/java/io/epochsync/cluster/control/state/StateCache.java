@@ -28,6 +28,7 @@ public final class StateCache {
   private final List<Consumer<byte[]>> changeListeners = new ArrayList<>();
   private final EventLoop loop;
   private final StateFile file;
+  private final ErasureRecord erasureRecord;
   private final int localNode;
   private final LevelRange supportedLevels;
   private volatile long diskId = NO_DISK_ID;
@@ -38,6 +39,7 @@ public final class StateCache {
     supportedLevels = runtime.supportedLevels();
     this.localNode = localNode;
     file = new StateFile(loop, runtime.disk(), CacheContent.FILE_NAME);
+    erasureRecord = new ErasureRecord(loop, runtime.disk());
   }
 
   /**
@@ -63,6 +65,7 @@ public final class StateCache {
                 content.damage());
             continuation.accept(cache);
           } else {
+            cache.erasureRecord.markDirectoryNew();
             cache.diskId = cache.loop.getRandom().nextLong(1, Long.MAX_VALUE);
             cache.saveAndContinue(continuation);
           }
@@ -88,6 +91,10 @@ public final class StateCache {
    */
   public long getDiskId() {
     return diskId;
+  }
+
+  public ErasureRecord getErasureRecord() {
+    return erasureRecord;
   }
 
   public long getDurableVersion() {
@@ -153,7 +160,7 @@ public final class StateCache {
 
   /** Completes when the cache no longer uses the disk. */
   public CompletableFuture<Void> close() {
-    return file.close();
+    return CompletableFuture.allOf(file.close(), erasureRecord.close());
   }
 
   private void saveAndContinue(Consumer<StateCache> continuation) {

@@ -34,8 +34,10 @@ import org.slf4j.LoggerFactory;
  * memory only. The coordinator's next poll restarts a sweep that failed. Owned by the event loop.
  */
 public final class ShardEraser {
-  static final RecordCodec<Poll> POLL_CODEC = RecordCodec.of(Poll.class);
-  static final RecordCodec<Report> REPORT_CODEC = RecordCodec.of(Report.class);
+  static final long POLL_TIMEOUT_MILLIS = 2_000;
+
+  private static final RecordCodec<Poll> POLL_CODEC = RecordCodec.of(Poll.class);
+  private static final RecordCodec<Report> REPORT_CODEC = RecordCodec.of(Report.class);
 
   private static final Logger LOG = LoggerFactory.getLogger(ShardEraser.class);
   private static final long WAIT_LOG_INTERVAL_MILLIS = 30_000;
@@ -114,6 +116,18 @@ public final class ShardEraser {
     erasures.remove(partition);
     completedSweep = null;
     generation++;
+  }
+
+  /** Returns the report of all shards of {@code node}. {@code sweep} is as in {@link Poll}. */
+  static CompletableFuture<Report> pollNode(PeerRpc rpc, int node, @Nullable Sweep sweep) {
+    return rpc.callAllShards(
+            node, RpcTypes.POLL_SWEEP, POLL_CODEC.encode(new Poll(sweep)), POLL_TIMEOUT_MILLIS)
+        .thenApply(
+            responses ->
+                responses.stream()
+                    .map(REPORT_CODEC::decode)
+                    .reduce(Report::combineWith)
+                    .orElseThrow());
   }
 
   private Report handlePoll(Poll poll) {

@@ -14,12 +14,15 @@ import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.command.Command;
 import io.epochsync.core.directory.Purge;
+import io.epochsync.core.model.TeamRef;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,6 +36,9 @@ import org.slf4j.LoggerFactory;
  * replica or a snapshot. Either changes the node's generation. Reports therefore count only if the
  * next poll finds the same nodes in the same generations: between the two polls no node had the
  * data, so none can receive it again.
+ *
+ * <p>A node that fails the {@link OldDiskCheck} has brought erased data back, and may have passed
+ * it on. A <em>full</em> sweep then covers every team on every node.
  */
 public final class SweepCoordinator {
   public static final int PARTITION = 0;
@@ -62,7 +68,7 @@ public final class SweepCoordinator {
   private static final Logger LOG = LoggerFactory.getLogger(SweepCoordinator.class);
   private static final long BACKLOG_INTERVAL_MILLIS = 60_000;
   private static final long RETRY_DELAY_MILLIS = 2_000;
-  private static final long POLL_TIMEOUT_MILLIS = 2_000;
+
   private static final long MIN_POLL_INTERVAL_MILLIS = 200;
   private static final long MAX_POLL_INTERVAL_MILLIS = 3_000;
 
@@ -75,7 +81,11 @@ public final class SweepCoordinator {
   private long sweepStartMillis;
   private long nextBacklogCheckMillis;
   private boolean isSweepRequested;
+  private boolean isFullSweepRequested;
   private boolean isClosed;
+
+  /** By partition, the number of erased purges that {@link #sweep} does not cover. */
+  private List<Long> baseCounts = List.of();
 
   /** The answers to the last poll, by node. */
   private Map<Integer, ShardEraser.Report> reports = new HashMap<>();
@@ -154,12 +164,46 @@ public final class SweepCoordinator {
     if (isSweepRequested || nowMillis < nextBacklogCheckMillis) {
       return completedFuture(null);
     }
+    // A restore adds erased purges without a sweep.
+    boolean mustCheckDisks = !view.isAwaitingRestore();
     return router
         .callAllLeaders(SweepPreparation.READ_BACKLOG, PartitionCall.EMPTY)
-        .thenAccept(
+        .thenCompose(
             backlogs -> {
               nextBacklogCheckMillis = nowMillis + BACKLOG_INTERVAL_MILLIS;
               isSweepRequested |= backlogs.stream().anyMatch(this::isSweepDue);
+              return mustCheckDisks ? checkDisks(backlogs) : completedFuture(null);
+            });
+  }
+
+  /** Ignores the nodes that do not respond. */
+  private CompletableFuture<Void> checkDisks(List<SweepPreparation.Backlog> backlogs) {
+    List<Long> counts =
+        sweep == null
+            ? backlogs.stream()
+                .map(backlog -> Objects.requireNonNullElse(backlog.erasedCount(), 0L))
+                .toList()
+            : baseCounts;
+    var request = new OldDiskCheck.Request(counts, Sweep.NO_ID, counts);
+    return Futures.callAll(
+            view.getNodes(), node -> checkDisk(node, request).exceptionally(_ -> true))
+        .thenAccept(_ -> {});
+  }
+
+  /** Returns false after requesting a full sweep. */
+  private CompletableFuture<Boolean> checkDisk(int node, OldDiskCheck.Request request) {
+    return new OldDiskCheck(rpc, view)
+        .checkNode(node, request)
+        .thenApply(
+            isCurrent -> {
+              if (!isCurrent) {
+                LOG.warn(
+                    "Node {} has no record of an earlier erasure sweep, so all teams are swept again",
+                    node);
+                isSweepRequested = true;
+                isFullSweepRequested = true;
+              }
+              return isCurrent;
             });
   }
 
@@ -176,14 +220,33 @@ public final class SweepCoordinator {
       return completedFuture(null);
     }
     isSweepRequested = false;
-    return SweepPreparation.prepareSweep(loop, router, sweep)
+    CompletableFuture<List<TeamRef>> extraTeams =
+        isFullSweepRequested ? listAllTeams() : completedFuture(List.of());
+    return extraTeams
+        .thenCompose(teams -> SweepPreparation.prepareSweep(loop, router, sweep, teams))
         .whenComplete((_, failure) -> isSweepRequested |= failure != null)
         .thenAccept(
             prepared -> {
-              LOG.info("Erasure sweep {} has started", prepared.id());
-              sweep = prepared;
+              LOG.info("Erasure sweep {} has started", prepared.sweep().id());
+              if (isFullSweepRequested) {
+                baseCounts = Collections.nCopies(view.getPartitionCount(), 0L);
+              } else if (sweep == null) {
+                baseCounts = prepared.erasedCounts();
+              }
+              isFullSweepRequested = false;
+              sweep = prepared.sweep();
               sweepStartMillis = loop.getMonotonicMillis();
             });
+  }
+
+  private CompletableFuture<List<TeamRef>> listAllTeams() {
+    return view.synchronize()
+        .thenApply(
+            _ ->
+                Stream.concat(
+                        view.listCachedTeams().stream(),
+                        router.listPartitions().stream().map(TeamRef::getUnassigned))
+                    .toList());
   }
 
   private CompletableFuture<Void> pollNodes() {
@@ -209,17 +272,7 @@ public final class SweepCoordinator {
   private CompletableFuture<ShardEraser.Report> pollNode(int node, Sweep current) {
     ShardEraser.Report last = reports.get(node);
     boolean hasSweep = last != null && last.receivedSweepId() == current.id();
-    return rpc.callAllShards(
-            node,
-            RpcTypes.POLL_SWEEP,
-            ShardEraser.POLL_CODEC.encode(new ShardEraser.Poll(hasSweep ? null : current)),
-            POLL_TIMEOUT_MILLIS)
-        .thenApply(
-            responses ->
-                responses.stream()
-                    .map(ShardEraser.REPORT_CODEC::decode)
-                    .reduce(ShardEraser.Report::combineWith)
-                    .orElseThrow());
+    return ShardEraser.pollNode(rpc, node, hasSweep ? null : current);
   }
 
   private CompletableFuture<Void> evaluatePoll(
@@ -235,20 +288,35 @@ public final class SweepCoordinator {
       }
       confirmed.add(first);
     }
-    return Futures.callAll(
-            IntStream.range(0, erasedPurgeCounts.length).boxed().toList(),
-            partition -> markErased(partition, confirmed))
-        .thenRun(
-            () -> {
-              if (confirmed.stream()
-                  .allMatch(report -> report.completedSweepId() == current.id())) {
-                LOG.info(
-                    "Erasure sweep {} has finished after {} ms",
-                    current.id(),
-                    loop.getMonotonicMillis() - sweepStartMillis);
-                sweep = null;
+    return confirmed.stream().allMatch(report -> report.completedSweepId() == current.id())
+        ? finishSweep(current, nodes, confirmed)
+        : markAllErased(confirmed);
+  }
+
+  private CompletableFuture<Void> finishSweep(
+      Sweep current, List<Integer> nodes, List<ShardEraser.Report> confirmed) {
+    var request = new OldDiskCheck.Request(baseCounts, current.id(), current.getPurgeCounts());
+    return Futures.callAll(nodes, node -> checkDisk(node, request).exceptionally(_ -> false))
+        .thenCompose(
+            results -> {
+              if (results.contains(false)) {
+                return completedFuture(null);
               }
+              return markAllErased(confirmed)
+                  .thenRun(
+                      () -> {
+                        LOG.info(
+                            "Erasure sweep {} has finished after {} ms",
+                            current.id(),
+                            loop.getMonotonicMillis() - sweepStartMillis);
+                        sweep = null;
+                      });
             });
+  }
+
+  private CompletableFuture<Void> markAllErased(List<ShardEraser.Report> confirmed) {
+    return Futures.callAll(router.listPartitions(), partition -> markErased(partition, confirmed))
+        .thenAccept(_ -> {});
   }
 
   private CompletableFuture<Void> markErased(int partition, List<ShardEraser.Report> confirmed) {

@@ -57,8 +57,13 @@ public final class SweepPreparation {
    * The unerased purges of one directory.
    *
    * @param oldestFencedMillis the time of the oldest purge that no sweep covers, or null
+   * @param erasedCount the number of earlier purges; null from a node of release 0.2.0
    */
-  record Backlog(boolean isSweeping, @Nullable Long oldestFencedMillis) {}
+  record Backlog(
+      boolean isSweeping, @Nullable Long oldestFencedMillis, @Nullable Long erasedCount) {}
+
+  /** A new sweep, and each partition's number of purges that were erased before it. */
+  record Prepared(Sweep sweep, List<Long> erasedCounts) {}
 
   /** The first {@code purgeCount} purges of one directory, and the teams of the unerased ones. */
   public record Selection(long purgeCount, long unerasedCount, List<AffectedTeam> teams) {}
@@ -68,9 +73,12 @@ public final class SweepPreparation {
 
   private SweepPreparation() {}
 
-  /** Returns a new sweep, which lets nodes keep the work that they did for {@code previous}. */
-  static CompletableFuture<Sweep> prepareSweep(
-      EventLoop loop, PartitionRouter router, @Nullable Sweep previous) {
+  /**
+   * Returns a sweep of the unerased purges, of {@code previous} and of {@code extraTeams}. It lets
+   * nodes keep the work that they did for {@code previous}.
+   */
+  static CompletableFuture<Prepared> prepareSweep(
+      EventLoop loop, PartitionRouter router, @Nullable Sweep previous, List<TeamRef> extraTeams) {
     long id = loop.getRandom().nextLong(1, Long.MAX_VALUE);
     return router
         .callAllLeaders(SELECT_PURGES, PartitionCall.EMPTY)
@@ -78,14 +86,24 @@ public final class SweepPreparation {
             selections ->
                 router
                     .callAllLeaders(DRAIN_OUTBOXES, PartitionCall.EMPTY)
-                    .thenApply(logIndexes -> assembleSweep(id, selections, logIndexes, previous)));
+                    .thenApply(
+                        logIndexes ->
+                            assembleSweep(id, selections, logIndexes, previous, extraTeams)));
   }
 
-  private static Sweep assembleSweep(
-      long id, List<Selection> selections, List<Long> logIndexes, @Nullable Sweep previous) {
+  private static Prepared assembleSweep(
+      long id,
+      List<Selection> selections,
+      List<Long> logIndexes,
+      @Nullable Sweep previous,
+      List<TeamRef> extraTeams) {
     List<Set<String>> teams =
         Stream.<Set<String>>generate(TreeSet::new).limit(selections.size()).toList();
     BitSet hasNewPurge = new BitSet();
+    for (TeamRef team : extraTeams) {
+      teams.get(team.partition()).add(team.name());
+      hasNewPurge.set(team.partition());
+    }
     for (int directory = 0; directory < selections.size(); directory++) {
       for (AffectedTeam affected : selections.get(directory).teams) {
         teams.get(affected.team.partition()).add(affected.team.name());
@@ -97,6 +115,9 @@ public final class SweepPreparation {
     }
     List<Sweep.Task> tasks = new ArrayList<>();
     for (int partition = 0; partition < selections.size(); partition++) {
+      if (previous != null) {
+        teams.get(partition).addAll(previous.partitions().get(partition).teams());
+      }
       tasks.add(
           new Sweep.Task(
               selections.get(partition).purgeCount,
@@ -106,7 +127,11 @@ public final class SweepPreparation {
                   ? id
                   : previous.partitions().get(partition).scrubId()));
     }
-    return new Sweep(id, tasks);
+    return new Prepared(
+        new Sweep(id, tasks),
+        selections.stream()
+            .map(selection -> selection.purgeCount - selection.unerasedCount)
+            .toList());
   }
 
   private static Backlog readBacklog(PurgeLedger ledger) {
@@ -117,7 +142,8 @@ public final class SweepPreparation {
             .filter(purge -> purge.stage() == Purge.Stage.FENCED)
             .map(Purge::fencedAtMillis)
             .min(Long::compare)
-            .orElse(null));
+            .orElse(null),
+        ledger.getPurgeCount() - purges.size());
   }
 
   private static CompletableFuture<Selection> selectPurges(PartitionReplica replica) {
