@@ -3,9 +3,6 @@ package io.epochsync.core.export;
 import io.epochsync.core.store.RowBatch;
 import io.epochsync.core.store.Store;
 import io.epochsync.core.store.Table;
-import io.epochsync.protocol.ByteReader;
-import io.epochsync.protocol.ByteWriter;
-import io.epochsync.protocol.Compression;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -29,29 +26,13 @@ public final class ExportBlocks {
 
   private final long horizon;
   private final long head;
-  private final List<Piece> unstoredPieces;
+  private final List<ExportPiece> unstoredPieces;
   private final PurgeFilter filter;
-
-  /** Consecutive records of one block, each with its length, in {@code length} bytes. */
-  record Piece(long firstOffset, byte[] bytes, int length) {
-    static Piece decodeRow(byte[] key, byte[] row) {
-      byte[] bytes = Compression.readSection(new ByteReader(row), Integer.MAX_VALUE);
-      return new Piece(
-          new ByteReader(key, key.length - Long.BYTES, Long.BYTES).readLong(), bytes, bytes.length);
-    }
-
-    void putRow(RowBatch batch) {
-      ByteWriter row = new ByteWriter(length / 2);
-      Compression.writeSection(new ByteWriter(length).writeRaw(bytes, 0, length), row);
-      batch.put(
-          Table.EXPORT_BLOCK.createKey(getBlock(firstOffset), firstOffset), row.toByteArray());
-    }
-  }
 
   /** Consecutive records, and the offset of the next one. */
   public record Range(List<ExportRecord> records, long endOffset) {}
 
-  ExportBlocks(long horizon, long head, List<Piece> unstoredPieces, PurgeFilter filter) {
+  ExportBlocks(long horizon, long head, List<ExportPiece> unstoredPieces, PurgeFilter filter) {
     this.horizon = horizon;
     this.head = head;
     this.unstoredPieces = unstoredPieces;
@@ -86,16 +67,13 @@ public final class ExportBlocks {
     List<ExportRecord> records = new ArrayList<>();
     long next = offset;
     for (long byteCount = 0; next < head && byteCount < maxBytes; ) {
-      for (Piece piece : readPieces(store, next)) {
-        ByteReader input = new ByteReader(piece.bytes, 0, piece.length);
-        for (long current = piece.firstOffset; input.hasRemaining() && current < head; current++) {
-          int length = input.readCount();
-          int start = input.skip(length);
-          if (current >= next) {
-            ExportRecord record =
-                ExportRecord.CODEC.read(new ByteReader(piece.bytes, start, length));
+      for (ExportPiece piece : readPieces(store, next)) {
+        for (ExportPiece.Cursor cursor = piece.new Cursor();
+            cursor.next() && cursor.getOffset() < head; ) {
+          if (cursor.getOffset() >= next) {
+            ExportRecord record = cursor.decodeRecord();
             records.add(Objects.requireNonNullElse(filter.findRedaction(record), record));
-            byteCount += length;
+            byteCount += cursor.getContentLength();
           }
         }
       }
@@ -128,36 +106,23 @@ public final class ExportBlocks {
   void scrubBlock(Store store, long block, RowBatch batch) {
     store.scanPrefix(
         Table.EXPORT_BLOCK.createKey(block),
-        (key, row) -> {
-          Piece piece = Piece.decodeRow(key, row);
-          ByteWriter output = new ByteWriter(piece.length);
-          boolean hasPurgedData = false;
-          for (ByteReader input = new ByteReader(piece.bytes); input.hasRemaining(); ) {
-            byte[] encoded = input.readBytes();
-            ExportRecord redacted = filter.findRedaction(ExportRecord.CODEC.decode(encoded));
-            output.writeBytes(redacted == null ? encoded : ExportRecord.CODEC.encode(redacted));
-            hasPurgedData |= redacted != null;
-          }
-          if (hasPurgedData) {
-            new Piece(piece.firstOffset, output.getArray(), output.size()).putRow(batch);
-          }
-        });
+        (key, row) -> ExportPiece.decodeRow(key, row).scrubRow(filter, batch));
   }
 
   /** Returns the pieces of the block of {@code offset}, at least from that offset on. */
-  private Collection<Piece> readPieces(Store store, long offset) {
-    NavigableMap<Long, Piece> pieces = new TreeMap<>();
-    for (Piece piece : unstoredPieces) {
-      if (getBlock(piece.firstOffset) == getBlock(offset)) {
-        pieces.put(piece.firstOffset, piece);
+  private Collection<ExportPiece> readPieces(Store store, long offset) {
+    NavigableMap<Long, ExportPiece> pieces = new TreeMap<>();
+    for (ExportPiece piece : unstoredPieces) {
+      if (getBlock(piece.firstOffset()) == getBlock(offset)) {
+        pieces.put(piece.firstOffset(), piece);
       }
     }
     if (pieces.floorKey(offset) == null) {
       store.scanPrefix(
           Table.EXPORT_BLOCK.createKey(getBlock(offset)),
           (key, row) -> {
-            Piece piece = Piece.decodeRow(key, row);
-            pieces.putIfAbsent(piece.firstOffset, piece);
+            ExportPiece piece = ExportPiece.decodeRow(key, row);
+            pieces.putIfAbsent(piece.firstOffset(), piece);
           });
     }
     return pieces.values();

@@ -5,7 +5,6 @@ import io.epochsync.core.directory.Purge;
 import io.epochsync.core.model.Hashes;
 import io.epochsync.core.model.Lists;
 import io.epochsync.core.model.RecordCodec;
-import io.epochsync.core.patient.JournalEntry;
 import io.epochsync.core.patient.PatientStorage;
 import io.epochsync.core.store.ChangeTracker;
 import io.epochsync.core.store.Checkpoint;
@@ -13,7 +12,7 @@ import io.epochsync.core.store.Persistent;
 import io.epochsync.core.store.Store;
 import io.epochsync.core.store.Table;
 import io.epochsync.core.team.DeviceSync;
-import io.epochsync.protocol.ByteWriter;
+import io.epochsync.protocol.ByteReader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
@@ -42,11 +41,10 @@ public final class ExportLog extends Persistent
   private final NavigableMap<Long, PurgeFilter.Row> unscrubbedPurges = new TreeMap<>();
 
   /** The closed pieces that no finished checkpoint has stored. */
-  private final List<ExportBlocks.Piece> unstoredPieces = new ArrayList<>();
+  private final List<ExportPiece> unstoredPieces = new ArrayList<>();
 
   private @Nullable PurgeFilter filter;
-  private ByteWriter openPiece = new ByteWriter(0);
-  private long openPieceOffset;
+  private ExportPiece.Builder openPiece = new ExportPiece.Builder(0);
   private boolean isEnabled;
   private long horizon;
   private long head;
@@ -75,7 +73,7 @@ public final class ExportLog extends Persistent
           purgeCount = row.purgeCount;
         });
     Table.EXPORT_PURGE.loadRows(store, PURGE_CODEC, row -> unscrubbedPurges.put(row.number(), row));
-    openPieceOffset = head;
+    openPiece = new ExportPiece.Builder(head);
     firstStoredBlock = ExportBlocks.getBlock(horizon);
   }
 
@@ -119,22 +117,15 @@ public final class ExportLog extends Persistent
     if (!isEnabled) {
       return;
     }
-    int previousSize = openPiece.size();
-    openPiece.writeBytes(ExportRecord.CODEC.encode(new ExportRecord(clockMillis, event)));
-    head++;
-    blockBytes += openPiece.size() - previousSize;
-    changes.addBufferedBytes(openPiece.size() - previousSize);
-    changes.markDirty(this);
-    if (blockBytes >= ExportBlocks.MAX_BLOCK_BYTES) {
-      closeBlock();
-    }
+    long previousBytes = openPiece.getMemoryBytes();
+    countRecord(openPiece.appendRecord(new ExportRecord(clockMillis, event)), previousBytes);
   }
 
   @Override
-  public void onEntry(String patient, long sequence, JournalEntry entry) {
-    if (isEnabled) {
-      append(new ExportEvent.Entry(patient, sequence, entry, List.of()));
-    }
+  public void onEntry(long sequence, ByteReader segmentRecord) {
+    long previousBytes = openPiece.getMemoryBytes();
+    openPiece.appendEntry(sequence, clockMillis, segmentRecord);
+    countRecord(segmentRecord.getRemaining(), previousBytes);
   }
 
   @Override
@@ -172,7 +163,7 @@ public final class ExportLog extends Persistent
   public ExportBlocks captureBlocks() {
     filter = filter == null ? new PurgeFilter(unscrubbedPurges.values(), hashes) : filter;
     return new ExportBlocks(
-        horizon, head, Lists.append(unstoredPieces, captureOpenPiece()), filter);
+        horizon, head, Lists.append(unstoredPieces, openPiece.capturePiece()), filter);
   }
 
   /**
@@ -186,7 +177,7 @@ public final class ExportLog extends Persistent
   @Override
   protected void captureRows(Checkpoint checkpoint) {
     closePiece();
-    List<ExportBlocks.Piece> pieces = List.copyOf(unstoredPieces);
+    List<ExportPiece> pieces = List.copyOf(unstoredPieces);
     long firstDeletedBlock = firstStoredBlock;
     long firstKeptBlock = ExportBlocks.getBlock(horizon);
     firstStoredBlock = firstKeptBlock;
@@ -206,16 +197,22 @@ public final class ExportLog extends Persistent
     checkpoint.addCompletion(() -> unstoredPieces.subList(0, pieces.size()).clear());
   }
 
-  private ExportBlocks.Piece captureOpenPiece() {
-    return new ExportBlocks.Piece(openPieceOffset, openPiece.getArray(), openPiece.size());
+  /** {@code previousBytes} is the memory of the open piece without the new record. */
+  private void countRecord(int contentLength, long previousBytes) {
+    head++;
+    blockBytes += contentLength;
+    changes.addBufferedBytes(openPiece.getMemoryBytes() - previousBytes);
+    changes.markDirty(this);
+    if (blockBytes >= ExportBlocks.MAX_BLOCK_BYTES) {
+      closeBlock();
+    }
   }
 
   private void closePiece() {
-    if (openPiece.size() > 0) {
-      unstoredPieces.add(captureOpenPiece());
-      openPiece = new ByteWriter(0);
+    if (openPiece.getMemoryBytes() > 0) {
+      unstoredPieces.add(openPiece.capturePiece());
     }
-    openPieceOffset = head;
+    openPiece = new ExportPiece.Builder(head);
   }
 
   private void closeBlock() {

@@ -8,6 +8,7 @@ import io.epochsync.core.store.Checkpoint;
 import io.epochsync.core.store.PagedValue;
 import io.epochsync.core.store.Prefetch;
 import io.epochsync.core.store.Store;
+import io.epochsync.protocol.ByteReader;
 import io.epochsync.protocol.Event;
 import io.epochsync.protocol.OperationScanner;
 import io.epochsync.protocol.Operations;
@@ -342,9 +343,9 @@ public final class PatientCopy extends PagedValue<PatientCopy.Row> {
   public void appendChange(EncodedChange change, long offset) {
     advanceVersion(change.getVersion(), offset);
     content.countEntry(change.operationBytes);
-    segment.appendChange(this, change, offset);
-    if (image != null || storage.journalListener.isEnabled()) {
-      publishEntry(change.decodeEntry());
+    publishEntry(segment.appendChange(this, change, offset));
+    if (image != null) {
+      image.applyEntry(change.decodeEntry());
     }
     if (view != null) {
       view.followChange(change);
@@ -389,13 +390,15 @@ public final class PatientCopy extends PagedValue<PatientCopy.Row> {
       cancelDecisions();
     }
     content.countEntry(entry.operations().getByteCount());
-    segment.appendEntry(this, entry, change);
+    publishEntry(segment.appendEntry(this, entry, change));
 
     // restoreEntry repeats all that these two kinds do to the row.
     if (entry.kind() != JournalEntry.Kind.APPLIED && entry.kind() != JournalEntry.Kind.MIRRORED) {
       markDirty();
     }
-    publishEntry(entry);
+    if (image != null) {
+      image.applyEntry(entry);
+    }
     if (view != null) {
       view.followEntry(entry);
     }
@@ -404,12 +407,12 @@ public final class PatientCopy extends PagedValue<PatientCopy.Row> {
     }
   }
 
-  private void publishEntry(JournalEntry entry) {
-    if (role != Role.MIRROR) {
-      storage.journalListener.onEntry(patient, content.getEntryCount(), entry);
-    }
-    if (image != null) {
-      image.applyEntry(entry);
+  /** {@code position} is that of the last entry in the segment. */
+  private void publishEntry(long position) {
+    if (role != Role.MIRROR && storage.journalListener.isEnabled()) {
+      ByteReader record = segment.getRecords().readRecord(position);
+      SegmentRecord.readLink(record);
+      storage.journalListener.onEntry(content.getEntryCount(), record);
     }
   }
 

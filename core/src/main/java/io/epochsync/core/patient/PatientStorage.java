@@ -3,6 +3,7 @@ package io.epochsync.core.patient;
 import io.epochsync.core.model.Hashes;
 import io.epochsync.core.store.CachedStore;
 import io.epochsync.core.store.ChangeTracker;
+import io.epochsync.protocol.ByteReader;
 import java.util.function.LongSupplier;
 
 /** What the patient copies of one partition share. Owned by the state thread. */
@@ -16,13 +17,17 @@ public final class PatientStorage {
   final AssignmentInterner assignments = new AssignmentInterner();
 
   final PendingEntries pendingEntries = new PendingEntries();
-  JournalListener journalListener = (_, _, _) -> {};
+  JournalListener journalListener = (_, _) -> {};
 
   /** Receives each journal entry of a home, with its number. */
   public interface JournalListener {
-    void onEntry(String patient, long sequence, JournalEntry entry);
+    /**
+     * {@code segmentRecord} is the input of {@link SegmentRecord#read}. Its bytes are equal on all
+     * replicas, and never change.
+     */
+    void onEntry(long sequence, ByteReader segmentRecord);
 
-    /** Returns false if {@link #onEntry} would ignore an entry, which then need not be decoded. */
+    /** Returns whether {@link #onEntry} is called. */
     default boolean isEnabled() {
       return true;
     }

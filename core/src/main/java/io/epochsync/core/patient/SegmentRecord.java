@@ -76,7 +76,7 @@ public record SegmentRecord(
   }
 
   /** Reads what follows the link. */
-  static SegmentRecord read(ByteReader record) {
+  public static SegmentRecord read(ByteReader record) {
     long contentId = record.readVarint();
     long offset = record.readVarint() - 1;
     int rowStart = record.getPosition();

@@ -111,8 +111,11 @@ public final class TeamSegment {
     return flushedPosition < log.getEndPosition();
   }
 
-  /** Appends {@code entry} of {@code copy}, together with {@code change} if it has one. */
-  void appendEntry(PatientCopy copy, JournalEntry entry, Event.@Nullable Change change) {
+  /**
+   * Appends {@code entry} of {@code copy}, together with {@code change} if it has one. Returns its
+   * position.
+   */
+  long appendEntry(PatientCopy copy, JournalEntry entry, Event.@Nullable Change change) {
     long position = log.getEndPosition();
     long link = copy.content.computeLink(position);
     if (change == null) {
@@ -125,10 +128,14 @@ public final class TeamSegment {
     linkEntry(copy, entry, position);
     markDirty();
     updateCharge();
+    return position;
   }
 
-  /** Appends {@code change} of {@code copy}, which takes the feed's {@code offset}. */
-  void appendChange(PatientCopy copy, EncodedChange change, long offset) {
+  /**
+   * Appends {@code change} of {@code copy}, which takes the feed's {@code offset}. Returns its
+   * position.
+   */
+  long appendChange(PatientCopy copy, EncodedChange change, long offset) {
     ByteWriter record = owner.acquireScratch();
     long link = copy.content.computeLink(log.getEndPosition());
     int rowBytes = SegmentRecord.writeChange(link, copy.content.getId(), change, offset, record);
@@ -138,6 +145,7 @@ public final class TeamSegment {
     chargeEntry(copy.content.linkEntry(change, position), position);
     markDirty();
     updateCharge();
+    return position;
   }
 
   void restoreFlushedPosition(long position) {

@@ -26,6 +26,7 @@ import io.epochsync.protocol.Operation;
 import io.epochsync.protocol.Operations;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
@@ -57,6 +58,40 @@ final class ExportTest {
     assertThat(select(exporter.readAllStreams(), ExportEvent.Entry.class))
         .map(event -> event.sequence() + " " + event.entry().kind() + " " + event.entry().key())
         .containsExactly("1 APPLIED first", "2 HELD held", "3 RELEASED held");
+  }
+
+  @Test
+  void buffersNoCopyOfAChangeAndServesItEquallyFromMemoryAndFromTheStore() {
+    cluster.assignPatient("p1", NORTH);
+    TestExporter early = new TestExporter(cluster);
+    TestExporter late = new TestExporter(cluster);
+    north.writeCheckpoint();
+    String key = new UUID(1, 2).toString();
+    Operations operations =
+        Operations.of(
+            Operation.create("large", TestCluster.createField("text", "x".repeat(10_000))),
+            Operation.create("chart", createMarkedField("chart")));
+
+    cluster.writeMutation(NORTH, NURSE, Mutation.of(key, "p1", operations));
+
+    assertThat(north.getPartition().getBufferedBytes()).isLessThan(1_000);
+    List<ExportEvent.Entry> unstored =
+        select(early.readStream(NORTH.partition()), ExportEvent.Entry.class);
+    assertThat(unstored)
+        .singleElement()
+        .matches(
+            event ->
+                event.sequence() == 1
+                    && event.entry().key().equals(key)
+                    && event.entry().operations().equals(operations));
+    north.writeCheckpoint();
+    north.reloadPartition();
+    assertThat(select(late.readStream(NORTH.partition()), ExportEvent.Entry.class))
+        .map(event -> ExportRecord.CODEC.encode(new ExportRecord(0, event)))
+        .containsExactly(ExportRecord.CODEC.encode(new ExportRecord(0, unstored.getFirst())));
+    cluster.purgePatient("p1", "chart");
+    scrubNorth();
+    assertThat(scanNorth()).isEmpty();
   }
 
   @Test
