@@ -3,8 +3,14 @@ package io.epochsync.cli.recovery;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import io.epochsync.cli.admin.AdminRunner;
+import io.epochsync.core.testing.Conditions;
 import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -18,6 +24,8 @@ import org.junit.jupiter.api.io.TempDir;
 /** Runs the commands of docs/recovery.md unchanged, apart from the data ID and the port. */
 @Timeout(600)
 final class RecoveryDocumentIT {
+  private static final ObjectMapper JSON = new ObjectMapper();
+
   @Test
   void procedureRestoresThePatientsAndKeepsAPurge(@TempDir Path directory) throws Exception {
     List<String> scripts =
@@ -34,6 +42,13 @@ final class RecoveryDocumentIT {
       for (String patient : List.of("p1", "p2", "p3")) {
         old.runSuccessfully("patient assign", patient, "north");
       }
+      old.runSuccessfully("team create south");
+      old.runSuccessfully("patient assign p3 south");
+      for (String team : List.of("north", "south")) {
+        old.runSuccessfully("team grant", team, "nurse");
+      }
+      pullTeam(shell, "old", "north", null);
+      String cursor = pullTeam(shell, "old", "south", null);
       String earlierPurge = old.readJson("purge patient p3").get("purge").asText();
       shell.runScript(scripts.get(0));
       String laterPurge = old.readJson("purge patient p2").get("purge").asText();
@@ -50,7 +65,7 @@ final class RecoveryDocumentIT {
           new AdminRunner(
               "--data-dir", directory.resolve("new").toString(), "--timeout-seconds", "2");
       assertThat(restored.runUnsuccessfully("restore open")).contains("has not finished");
-      assertThat(restored.runUnsuccessfully("team create south")).contains("epochsync restore");
+      assertThat(restored.runUnsuccessfully("team create east")).contains("epochsync restore");
       assertThat(shell.runScript(scripts.get(3))).contains("repeat since: ");
       for (String script : scripts.subList(4, scripts.size())) {
         shell.runScript(script);
@@ -65,6 +80,51 @@ final class RecoveryDocumentIT {
       assertThat(restored.runSuccessfully("audit --patient p3"))
           .contains("patient_assigned", "patient_purged");
       assertThat(restored.readJson("status").get("isClosed").asBoolean()).isFalse();
+
+      String repeatedPurge = restored.readJson("purge patient p2").get("purge").asText();
+      waitForPendingTeams(restored, repeatedPurge, "north");
+      waitForPendingTeams(restored, earlierPurge, "north", "south");
+      pullTeam(shell, "new", "south", pullTeam(shell, "new", "south", cursor));
+      waitForPendingTeams(restored, earlierPurge, "north");
+    }
+  }
+
+  private static void waitForPendingTeams(AdminRunner admin, String purge, String... teams)
+      throws Exception {
+    Conditions.waitUntil(
+        "the pending stores are those of " + List.of(teams),
+        () ->
+            admin
+                .readJson("purge show", purge)
+                .get("pendingDevices")
+                .findValuesAsText("team")
+                .equals(List.of(teams)));
+  }
+
+  /** Returns the next cursor. */
+  private static String pullTeam(Shell shell, String dataDirectory, String team, String cursor)
+      throws Exception {
+    String options = " --data-dir " + dataDirectory;
+    String token =
+        shell.runScript("epochsync token --user nurse --device tablet" + options).strip();
+    String url =
+        JSON.readTree(shell.runScript("epochsync admin status --json" + options))
+            .findValue("clientUrl")
+            .asText();
+    HttpRequest request =
+        HttpRequest.newBuilder(URI.create(url + "/v1/teams/" + team + "/pull"))
+            .headers("Authorization", "Bearer " + token, "Content-Type", "application/json")
+            .POST(
+                HttpRequest.BodyPublishers.ofString(
+                    JSON.createObjectNode()
+                        .put("store", "store-1")
+                        .put("cursor", cursor)
+                        .toString()))
+            .build();
+    try (HttpClient client = HttpClient.newHttpClient()) {
+      return JSON.readTree(client.send(request, HttpResponse.BodyHandlers.ofString()).body())
+          .required("cursor")
+          .asText();
     }
   }
 
