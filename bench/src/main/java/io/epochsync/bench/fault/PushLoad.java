@@ -143,8 +143,26 @@ final class PushLoad {
             KeyedWrite.CHART,
             Field.of(KeyedWrite.KEY_FIELD, value),
             Field.of(device.user(), value)));
+    operations.replaceAll(operation -> addMarker(operation, patient, key));
     return new Mutation(
         key, patient, Operations.encode(operations), Mutation.NO_BASE_VERSION, team, false, false);
+  }
+
+  /**
+   * Adds a value that names its patient, record and key, so that a scan of the nodes' files can
+   * identify purged data. It has A to J for 0 to 9, because a block stores words and digits apart.
+   */
+  private static Operation addMarker(Operation operation, String patient, String key) {
+    if (operation.kind() == Operation.Kind.DELETE) {
+      return operation;
+    }
+    String name = String.join("--", patient, operation.record(), key).replace('.', '-');
+    for (int digit = 0; digit < 10; digit++) {
+      name = name.replace((char) ('0' + digit), (char) ('A' + digit));
+    }
+    List<Field> fields = new ArrayList<>(operation.set());
+    fields.add(Field.of("marker", "\"<value_" + name + ">\""));
+    return new Operation(operation.kind(), operation.record(), fields, operation.unset());
   }
 
   /** Returns a UUID of version 4 or 7, because only the keys of version 7 expire. */

@@ -8,6 +8,7 @@ import io.epochsync.cli.LocalCluster;
 import io.epochsync.cli.LocalClusterOptions;
 import io.epochsync.cli.Main;
 import io.epochsync.cli.admin.AdminRunner;
+import io.epochsync.core.testing.MarkerScanner;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -17,6 +18,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -63,6 +65,7 @@ final class FaultHistoryIT {
           new SecretTokenIssuer(cluster.getSecret()),
           historyFile,
           () -> injectFaults(cluster));
+      assertNoFileHasPurgedData(cluster);
 
       assertThat(
               runCommand(
@@ -141,6 +144,34 @@ final class FaultHistoryIT {
     waitUntilRecovered(cluster);
   }
 
+  private static void assertNoFileHasPurgedData(LocalCluster cluster) throws IOException {
+    List<List<String>> purgedTargets =
+        createAdmin(cluster).readJson("audit").findParents("action").stream()
+            .filter(event -> event.hasNonNull("purge"))
+            .map(FaultHistoryIT::listMarkerParts)
+            .toList();
+    assertThat(purgedTargets).isNotEmpty();
+    for (int node = 0; node < NODE_COUNT; node++) {
+      assertThat(MarkerScanner.findMarkers(cluster.getDataDirectory(node)))
+          .map(marker -> List.of(marker.split("--")))
+          .anyMatch(parts -> parts.containsAll(List.of("probe-team-0", "chart")))
+          .noneMatch(parts -> purgedTargets.stream().anyMatch(parts::containsAll));
+    }
+  }
+
+  /** Returns the patient of a purge's audit event, and its key or record if it has one. */
+  private static List<String> listMarkerParts(JsonNode event) {
+    JsonNode target = event.hasNonNull("key") ? event.path("key") : event.path("records").path(0);
+    return Stream.of(event.path("patient"), target)
+        .filter(JsonNode::isTextual)
+        .map(id -> id.asText().replace('.', '-'))
+        .toList();
+  }
+
+  private static AdminRunner createAdmin(LocalCluster cluster) {
+    return new AdminRunner("--data-dir", cluster.getOptions().directory().toString());
+  }
+
   private void startFault(LocalCluster cluster, String kind)
       throws IOException, InterruptedException {
     waitUntilRecovered(cluster);
@@ -153,7 +184,7 @@ final class FaultHistoryIT {
     for (int node = 0; node < NODE_COUNT; node++) {
       cluster.waitUntilReady(node);
     }
-    AdminRunner admin = new AdminRunner("--data-dir", cluster.getOptions().directory().toString());
+    AdminRunner admin = createAdmin(cluster);
     while (!admin.readJson("status").findValues("waitingFor").stream().allMatch(JsonNode::isNull)) {
       Thread.sleep(POLL_INTERVAL);
     }
