@@ -168,13 +168,13 @@ final class AdminLoad {
         .collect(Collectors.toSet());
   }
 
-  /** Sweeps until every listed purge is erased, and records the listings. */
+  /** Starts one sweep, waits until every listed purge is erased, and records the listings. */
   void recordFinalListings() {
+    startErasureSweep();
     Set<String> erasedIds = new HashSet<>();
     for (JsonNode purge : listItems("purges", "purges")) {
       String id = purge.path("purge").asText();
       for (JsonNode latest = purge; !latest.path("status").asText().equals("erased"); ) {
-        startErasureSweep();
         caller.sleepMillis(SWEEP_POLL_MILLIS);
         latest = sendCall(createRequest(HttpMethod.GET, "purges/" + id, Map.of())).body;
       }
