@@ -32,7 +32,12 @@ final class BackupRoutes {
         Route.create("PUT /v1/admin/export/backups", this::reportBackups, Permission.EXPORT),
         Route.create(
             "GET /v1/admin/cluster/manifest",
-            _ -> services.cluster().get().readManifest().thenApply(BackupRoutes::encodeManifest),
+            request ->
+                services
+                    .cluster()
+                    .get()
+                    .readManifest()
+                    .thenCompose(manifest -> respondWithManifest(request, manifest)),
             Permission.EXPORT,
             Permission.CLUSTER),
         Route.create(
@@ -69,7 +74,20 @@ final class BackupRoutes {
         .cluster()
         .get()
         .advanceRestore(decodeBody(request, ClusterManifest.Step.CODEC))
-        .thenApply(BackupRoutes::encodeManifest);
+        .thenCompose(manifest -> respondWithManifest(request, manifest));
+  }
+
+  /**
+   * A manifest has the cursor keys, so unlike other cluster calls, this never skips the suspension
+   * check. A cluster that awaits its restore has no user directory yet.
+   */
+  private CompletableFuture<Response> respondWithManifest(
+      Request request, ClusterManifest manifest) {
+    CompletableFuture<Void> authorization =
+        manifest.isAwaitingRestore()
+            ? CompletableFuture.allOf()
+            : services.admin().get().authorizeUser(request.getActor());
+    return authorization.thenApply(_ -> encodeManifest(manifest));
   }
 
   private CompletableFuture<Response> writeRestoreBatch(Request request) {
