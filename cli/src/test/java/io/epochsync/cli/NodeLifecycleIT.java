@@ -128,6 +128,7 @@ final class NodeLifecycleIT {
       Conditions.waitUntil("node 0 can stop", () -> admin.run("node ok-to-stop 0").exitCode() == 0);
       admin.runUnsuccessfully("node ok-to-stop 0 1");
       cluster.killNode(2);
+      admin.runUnsuccessfully("node ok-to-stop 0");
       Conditions.waitUntil(
           "node 0 must keep running",
           () ->

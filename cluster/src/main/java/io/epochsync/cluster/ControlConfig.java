@@ -32,6 +32,11 @@ public record ControlConfig(
     requireAtLeast("handoverTimeoutMillis", handoverTimeoutMillis, 0);
   }
 
+  /** Returns the silence after which a node is down. */
+  public long getDownTimeoutMillis() {
+    return 5 * heartbeatMillis;
+  }
+
   public ControlConfig withReplacementTimeoutMillis(long millis) {
     return new ControlConfig(
         heartbeatMillis, millis, maxMovesPerNode, loadWindowMillis, handoverTimeoutMillis);

@@ -1,6 +1,7 @@
 package io.epochsync.cli.admin;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.epochsync.cluster.ControlConfig;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
@@ -47,6 +48,9 @@ final class NodeCommands extends AdminSubcommand {
       @Parameters(arity = "1..*", paramLabel = "NODE", description = "Node IDs.")
           List<Integer> nodes)
       throws IOException {
+    // Until then, the status can miss a crash that preceded this command.
+    AdminClient.sleepMillis(
+        ControlConfig.DEFAULT.getDownTimeoutMillis() + ControlConfig.DEFAULT.heartbeatMillis());
     String reason = StopCheck.findRefusal(getClient().send("GET", "/cluster"), nodes);
     getOutput()
         .printDocument(

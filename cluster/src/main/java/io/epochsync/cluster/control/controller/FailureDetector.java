@@ -20,8 +20,6 @@ import java.util.TreeMap;
  * Health only guides placement: no guarantee depends on it. Runs on the event loop.
  */
 final class FailureDetector {
-  private static final int DOWN_HEARTBEATS = 5;
-
   /** A new leader gives nodes this many heartbeat intervals to find it. */
   private static final int UNKNOWN_HEARTBEATS = 10;
 
@@ -67,7 +65,7 @@ final class FailureDetector {
                 ? firstObservedMillis.computeIfAbsent(node, _ -> nowMillis)
                 : heartbeat.receivedMillis());
     long missedCount = silenceMillis / config.heartbeatMillis();
-    if (heartbeat != null && missedCount < DOWN_HEARTBEATS) {
+    if (heartbeat != null && silenceMillis < config.getDownTimeoutMillis()) {
       NodeReport report = heartbeat.report();
       return new Observation.Node(
           node,
