@@ -2,6 +2,8 @@ package io.epochsync.cli.admin;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -9,10 +11,13 @@ import io.epochsync.protocol.ByteWriter;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -47,7 +52,10 @@ final class ImportCommand extends AdminSubcommand implements Callable<Integer> {
   private boolean isDryRun;
 
   private record Upload(
-      List<JsonLinesReader.Line> lines, String digest, Future<JsonNode> response) {
+      List<JsonLinesReader.Line> lines,
+      Set<String> patients,
+      String digest,
+      Future<JsonNode> response) {
     /** Returns the number in the file of the request's line that {@code element} names. */
     long getLineNumber(JsonNode element) {
       return lines.get(element.path("line").asInt() - 1).number();
@@ -81,9 +89,15 @@ final class ImportCommand extends AdminSubcommand implements Callable<Integer> {
           existingCount += lines.size();
           continue;
         }
+        Set<String> patients = readPatientIds(lines);
+        if (!uploads.stream()
+            .allMatch(earlier -> Collections.disjoint(earlier.patients, patients))) {
+          finishUploads(0, checkpoint, errors);
+        }
         Upload upload =
             new Upload(
                 lines,
+                patients,
                 digest,
                 executor.submit(() -> client.send("POST", path, "application/x-ndjson", body)));
         if (checkpoint.contains(digest)) {
@@ -167,6 +181,25 @@ final class ImportCommand extends AdminSubcommand implements Callable<Integer> {
               + requireNonNull(e.getCause()).getMessage(),
           e);
     }
+  }
+
+  private static Set<String> readPatientIds(List<JsonLinesReader.Line> lines) {
+    Set<String> patients = new HashSet<>();
+    for (JsonLinesReader.Line line : lines) {
+      try (JsonParser parser = Json.MAPPER.createParser(line.content())) {
+        parser.nextToken();
+        for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
+          if (parser.nextToken() == JsonToken.VALUE_STRING && name.equals("patient")) {
+            patients.add(parser.getText());
+            break;
+          }
+          parser.skipChildren();
+        }
+      } catch (IOException _) {
+        // The server reports the malformed line.
+      }
+    }
+    return patients;
   }
 
   private static byte[] joinLines(List<JsonLinesReader.Line> lines) {

@@ -8,6 +8,7 @@ import io.epochsync.cli.LocalClusterOptions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -105,7 +106,9 @@ final class AdminCommandIT {
             "",
             "{'patient':'p6','teams':['north'],'records':[{'record':'chart','fields':{'bed':6}}]}");
 
+    assertThat(admin.runSuccessfully("import --dry-run", file)).contains("filled: 1");
     assertThat(admin.runSuccessfully("import", file)).contains("filled: 1");
+    assertThat(admin.runSuccessfully("import --dry-run", file)).contains("existing: 1");
     assertThat(admin.runSuccessfully("patient show p6")).contains("{\"bed\":6}");
     assertThat(admin.readJson("import", file).at("/skipped/0/line").asInt()).isEqualTo(2);
   }
@@ -121,6 +124,44 @@ final class AdminCommandIT {
     assertThat(result.output()).contains("created: 1");
     assertThat(result.errorOutput()).contains(file + ":2: teams names a team");
     assertThat(admin.readJson("patient list").findValuesAsText("patient")).doesNotContain("p7");
+  }
+
+  @Test
+  void dryRunOfAnImportPredictsTheResultOfEachLine() throws IOException {
+    String chart = ",'records':[{'record':'chart','fields':{'bed':1}}]";
+    for (String patient : List.of("dry-empty", "dry-blocked")) {
+      admin.runSuccessfully("patient unassign", patient);
+    }
+    admin.runUnsuccessfully("purge records dry-blocked chart");
+    Path file =
+        writeLines(
+            "{'patient':'dry-new','teams':[]}",
+            "{'patient':'dry-new','teams':[]" + chart + "}",
+            "{'patient':'dry-new','teams':[]" + chart + "}",
+            "{'patient':'dry-empty','teams':[]}",
+            "{'patient':'dry-empty','teams':[]" + chart + "}",
+            "{'patient':'dry-empty','teams':[]" + chart + "}",
+            "{'patient':'dry-blocked','teams':[]" + chart + "}");
+
+    JsonNode prediction = admin.readJson("import --dry-run", file);
+    JsonNode result = admin.readJson("import", file);
+
+    assertThat(result.get("filled").asInt()).isEqualTo(2);
+    for (String member : List.of("created", "filled", "existing", "skipped")) {
+      assertThat(prediction.get(member)).as(member).isEqualTo(result.get(member));
+    }
+  }
+
+  @Test
+  void firstLineOfAPatientWinsOverOneInTheNextBatch() throws IOException {
+    String[] lines = new String[1001];
+    Arrays.setAll(lines, index -> "{'teams':[],'patient':'ordered-" + index + "'}");
+    lines[1000] = "{'teams':['north'],'patient':'ordered-999'}";
+
+    JsonNode result = admin.readJson("import", writeLines(lines));
+
+    assertThat(result.at("/skipped/0/line").asInt()).isEqualTo(1001);
+    assertThat(admin.readJson("patient show ordered-999").get("teams")).isEmpty();
   }
 
   @Test

@@ -19,6 +19,7 @@ import io.epochsync.cluster.data.admin.DeviceLookup;
 import io.epochsync.cluster.data.admin.HeldWriteCounts;
 import io.epochsync.cluster.data.admin.HeldWriteListing;
 import io.epochsync.cluster.data.admin.HeldWrites;
+import io.epochsync.cluster.data.admin.ImportPreview;
 import io.epochsync.cluster.data.admin.NodeAdminService;
 import io.epochsync.cluster.data.admin.NodeReportService;
 import io.epochsync.cluster.data.admin.PatientListing;
@@ -99,6 +100,7 @@ final class ShardDataPlane implements DataPlane {
           PatientListing.LIST,
           Purges.READ_LEGAL_HOLD,
           Purges.PREVIEW,
+          ImportPreview.CHECK_FILL,
           LeaseGrantor.REQUEST_LEASE,
           LeaseGrantor.AWAIT_FENCE,
           FenceTracker.NOTIFY,

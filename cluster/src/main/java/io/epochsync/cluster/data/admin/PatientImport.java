@@ -19,7 +19,6 @@ import io.epochsync.core.command.Command;
 import io.epochsync.core.command.CommandResult;
 import io.epochsync.core.command.WriteOutcome;
 import io.epochsync.core.directory.AccessOperation;
-import io.epochsync.core.directory.PatientEntry;
 import io.epochsync.core.directory.Target;
 import io.epochsync.core.model.Author;
 import io.epochsync.core.model.Hashes;
@@ -34,11 +33,9 @@ import io.epochsync.protocol.MutationResult;
 import io.epochsync.protocol.Operations;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -65,6 +62,11 @@ final class PatientImport {
   /** {@code image} is null if the patient exceeds a size limit. */
   private record Encoded(AdminService.ImportedPatient source, byte @Nullable [] image) {}
 
+  /** Gets each valid line, in order. */
+  private interface LineHandler {
+    CompletableFuture<ImportOutcome> handleLine(int index, Encoded line);
+  }
+
   PatientImport(
       EventLoop loop,
       ClusterView view,
@@ -85,40 +87,21 @@ final class PatientImport {
   }
 
   CompletableFuture<List<ImportOutcome>> run() {
-    return preparePatients()
-        .thenCompose(encoded -> createRemainingPatients(encoded, new ArrayList<>(patients.size())));
+    return processLines((index, line) -> createPatient(call.createPart(index), line));
   }
 
-  /**
-   * Changes nothing. It reads no records, so it reports a patient that it would fill as existing.
-   */
+  /** Returns the outcomes that {@link #run} would have now. */
   CompletableFuture<List<ImportOutcome>> previewOutcomes() {
-    Set<String> earlierPatients = new HashSet<>();
-    return preparePatients()
-        .thenCombine(
-            directories.readPatients(
-                patients.stream().map(AdminService.ImportedPatient::patient).toList()),
-            (encoded, entries) ->
-                encoded.stream()
-                    .map(
-                        patient ->
-                            previewOutcome(
-                                patient, entries.get(patient.source.patient()), earlierPatients))
-                    .toList());
+    return directories
+        .readPatients(patients.stream().map(AdminService.ImportedPatient::patient).toList())
+        .thenApply(entries -> new ImportPreview(directories, entries))
+        .thenCompose(preview -> processLines((_, line) -> preview.predictOutcome(line.source)));
   }
 
-  private ImportOutcome previewOutcome(
-      Encoded patient, @Nullable PatientEntry entry, Set<String> earlierPatients) {
-    ImportOutcome refusal = findRefusal(patient);
-    if (refusal != null) {
-      return refusal;
-    }
-    if (entry != null && entry.isPurged()) {
-      return ImportOutcome.PURGED;
-    }
-    return (entry == null && earlierPatients.add(patient.source.patient()))
-        ? ImportOutcome.CREATED
-        : ImportOutcome.EXISTING;
+  private CompletableFuture<List<ImportOutcome>> processLines(LineHandler handler) {
+    return preparePatients()
+        .thenCompose(
+            encoded -> processRemainingLines(encoded, handler, new ArrayList<>(patients.size())));
   }
 
   private @Nullable ImportOutcome findRefusal(Encoded patient) {
@@ -145,9 +128,9 @@ final class PatientImport {
         .thenCompose(_ -> encoding);
   }
 
-  /** Creates the patients that have no element in {@code outcomes} yet, one batch at a time. */
-  private CompletableFuture<List<ImportOutcome>> createRemainingPatients(
-      List<Encoded> encoded, List<ImportOutcome> outcomes) {
+  /** Processes the lines that have no element in {@code outcomes} yet, one batch at a time. */
+  private CompletableFuture<List<ImportOutcome>> processRemainingLines(
+      List<Encoded> encoded, LineHandler handler, List<ImportOutcome> outcomes) {
     int start = outcomes.size();
     if (start == encoded.size()) {
       return completedFuture(outcomes);
@@ -157,9 +140,15 @@ final class PatientImport {
             .boxed()
             .toList();
     return Futures.callAll(
-            indexes, index -> createPatient(call.createPart(index), encoded.get(index)))
+            indexes,
+            index -> {
+              ImportOutcome refusal = findRefusal(encoded.get(index));
+              return refusal == null
+                  ? handler.handleLine(index, encoded.get(index))
+                  : completedFuture(refusal);
+            })
         .thenAccept(outcomes::addAll)
-        .thenCompose(_ -> createRemainingPatients(encoded, outcomes));
+        .thenCompose(_ -> processRemainingLines(encoded, handler, outcomes));
   }
 
   private static Encoded encode(AdminService.ImportedPatient patient) {
@@ -170,10 +159,6 @@ final class PatientImport {
   }
 
   private CompletableFuture<ImportOutcome> createPatient(AdminCall part, Encoded patient) {
-    ImportOutcome refusal = findRefusal(patient);
-    if (refusal != null) {
-      return completedFuture(refusal);
-    }
     CompletableFuture<ImportOutcome> earlier = submitted.get(patient.source.patient());
     if (earlier != null) {
       return earlier.thenApply(
