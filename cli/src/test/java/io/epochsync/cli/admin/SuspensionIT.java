@@ -2,8 +2,10 @@ package io.epochsync.cli.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.epochsync.cli.LocalCluster;
 import io.epochsync.cli.LocalClusterOptions;
+import io.epochsync.core.model.Hashes;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -19,9 +21,6 @@ import org.junit.jupiter.api.io.TempDir;
 /** Sends the calls of suspended administrators while some directory partitions are down. */
 @Timeout(180)
 final class SuspensionIT {
-  private static final List<String> USERS =
-      IntStream.range(0, 12).mapToObj(index -> "manager-" + index).toList();
-
   @Test
   void statusNeedsNoDirectoryButCursorKeysDo(@TempDir Path directory) throws Exception {
     var options =
@@ -30,27 +29,43 @@ final class SuspensionIT {
             .withJvmOptions(List.of("-Xmx512m"));
     try (LocalCluster cluster = LocalCluster.start(options)) {
       AdminRunner admin = new AdminRunner("--data-dir", directory.toString());
-      USERS.forEach(user -> admin.runSuccessfully("user suspend", user));
+      JsonNode status = admin.readJson("status");
+      String availableUser = findUserOnNode(status, 0);
+      String unavailableUser = findUserOnNode(status, 1);
+      admin.runSuccessfully("user suspend", availableUser);
+      admin.runSuccessfully("user suspend", unavailableUser);
       cluster.killNode(1);
 
-      assertThat(readStatuses(cluster, "teams")).containsOnly(403, 503);
-      assertThat(readStatuses(cluster, "cluster")).contains(200).doesNotContain(503);
-      assertThat(readStatuses(cluster, "cluster/manifest")).containsOnly(403, 503);
+      for (String path : List.of("teams", "cluster/manifest")) {
+        assertStatus(cluster, availableUser, path, 403);
+        assertStatus(cluster, unavailableUser, path, 503);
+      }
+      assertStatus(cluster, unavailableUser, "cluster", 200);
     }
   }
 
-  /** Returns the HTTP status that node 0 gives each user for {@code path}. */
-  private static List<Integer> readStatuses(LocalCluster cluster, String path) {
-    URI uri = URI.create(cluster.getClientUrl(0) + "/v1/admin/" + path);
-    Instant expiry = Instant.now().plusSeconds(600);
+  /** Returns a user whose directory partition has its only replica on {@code node}. */
+  private static String findUserOnNode(JsonNode status, int node) {
+    Hashes hashes = new Hashes(Long.parseUnsignedLong(status.get("clusterId").asText(), 16));
+    List<JsonNode> nodes = status.get("partitions").findValues("node");
+    return IntStream.range(0, 100)
+        .mapToObj(index -> "manager-" + index)
+        .filter(user -> nodes.get(hashes.getDirectoryPartition(user, nodes.size())).asInt() == node)
+        .findFirst()
+        .orElseThrow(() -> new AssertionError("node " + node + " has no partition in " + status));
+  }
+
+  private static void assertStatus(LocalCluster cluster, String user, String path, int expected)
+      throws Exception {
+    String token =
+        cluster.getSecret().createAdminToken(user, "admin", Instant.now().plusSeconds(600));
+    HttpRequest request =
+        HttpRequest.newBuilder(URI.create(cluster.getClientUrl(0) + "/v1/admin/" + path))
+            .header("Authorization", "Bearer " + token)
+            .build();
     try (HttpClient client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
-      var responses =
-          USERS.stream()
-              .map(user -> "Bearer " + cluster.getSecret().createAdminToken(user, "admin", expiry))
-              .map(header -> HttpRequest.newBuilder(uri).header("Authorization", header).build())
-              .map(request -> client.sendAsync(request, HttpResponse.BodyHandlers.discarding()))
-              .toList();
-      return responses.stream().map(response -> response.join().statusCode()).toList();
+      HttpResponse<String> response = client.send(request, HttpResponse.BodyHandlers.ofString());
+      assertThat(response.statusCode()).as("%s: %s", path, response.body()).isEqualTo(expected);
     }
   }
 }
