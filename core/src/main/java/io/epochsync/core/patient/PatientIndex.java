@@ -447,10 +447,8 @@ public final class PatientIndex {
     records.copyEntries(getRecords());
     keys.copyEntries(getKeys());
     stamps.copyEntries(getStamps());
-    fingerprints.copyFingerprints(getKeyFingerprints());
-    for (long key : removedKeys) {
-      fingerprintCount = getKeyFingerprints().appendHash(key).count();
-    }
+    fingerprintCount += removedKeys.length;
+    fingerprints.mergeInto(getKeyFingerprints(), removedKeys);
     records.words().free();
   }
 
