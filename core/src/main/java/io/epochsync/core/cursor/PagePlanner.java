@@ -74,16 +74,28 @@ public final class PagePlanner {
     member = Objects.requireNonNull(team.findMember(reader.user()));
   }
 
-  /** Returns the states that cursors from the horizon on have gained after {@code accessEpoch}. */
-  public static List<SharedBuild<Payload>> listGainedStates(Team team, long accessEpoch) {
-    return team.streamLoadedAdmissions()
-        .takeWhile(copy -> copy.getAdmission().epoch() > accessEpoch)
-        .takeWhile(copy -> copy.getAdmission().offset() > team.getFeed().getHorizon())
-        .filter(copy -> copy.getRecordBytesBound() <= Limits.DEFAULT_PAGE_BYTES)
-        .limit(MAX_VISITED_COPIES)
-        .<SharedBuild<Payload>>map(
-            copy -> new StateBuild(team, copy, copy.getAdmission().offset(), false))
-        .toList();
+  /**
+   * Returns the states that cursors from the horizon on have gained after {@code accessEpoch},
+   * newest first, up to about {@code maxBytes}.
+   */
+  public static List<SharedBuild<Payload>> listGainedStates(
+      Team team, long accessEpoch, long maxBytes) {
+    List<PatientCopy> copies =
+        team.streamLoadedAdmissions()
+            .takeWhile(copy -> copy.getAdmission().epoch() > accessEpoch)
+            .takeWhile(copy -> copy.getAdmission().offset() > team.getFeed().getHorizon())
+            .filter(copy -> copy.getRecordBytesBound() <= Limits.DEFAULT_PAGE_BYTES)
+            .limit(MAX_VISITED_COPIES)
+            .toList();
+    List<SharedBuild<Payload>> states = new ArrayList<>();
+    long byteCount = 0;
+    for (PatientCopy copy : copies) {
+      byteCount += SizeEstimator.BINARY.estimateBytes(copy.getRecordBytesBound(), 1);
+      if (byteCount <= maxBytes) {
+        states.add(new StateBuild(team, copy, copy.getAdmission().offset(), false));
+      }
+    }
+    return states;
   }
 
   public PagePlan planPage(StartPosition start) {

@@ -127,9 +127,9 @@ public final class Feed extends Persistent {
     return horizon;
   }
 
-  /** Returns the builds that hold the sealed blocks, newest first. */
-  public List<SharedBuild<Payload>> listSealedBlocks() {
-    return spans.listBuilds();
+  /** Returns the builds of the sealed blocks, newest first, up to about {@code maxBytes}. */
+  public List<SharedBuild<Payload>> listSealedBlocks(long maxBytes) {
+    return spans.listBuilds(maxBytes);
   }
 
   /**

@@ -3,9 +3,11 @@ package io.epochsync.core.team;
 import io.epochsync.core.memory.Payload;
 import io.epochsync.protocol.Limits;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.SequencedSet;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -39,16 +41,19 @@ final class FeedSpans {
     return entry != null && offset < entry.getValue().getEndOffset() ? entry.getValue() : null;
   }
 
-  /** Returns the spans, and the blocks that are in none, newest first. */
-  List<SharedBuild<Payload>> listBuilds() {
-    List<SharedBuild<Payload>> builds = new ArrayList<>();
-    for (FeedBlock block : blocks.values()) {
-      FeedSpan span = findSpan(block.getStartOffset());
-      if (span == null || span.getStartOffset() == block.getStartOffset()) {
-        builds.add(span == null ? block : span);
+  /** Returns the newest spans, and blocks that are in none, of about {@code maxBytes} in all. */
+  List<SharedBuild<Payload>> listBuilds(long maxBytes) {
+    SequencedSet<SharedBuild<Payload>> builds = new LinkedHashSet<>();
+    long byteCount = 0;
+    for (FeedBlock block : blocks.descendingMap().values()) {
+      byteCount += SizeEstimator.BINARY.estimateBytes(block.getRawBytes(), block.getChangeCount());
+      if (byteCount > maxBytes) {
+        break;
       }
+      FeedSpan span = findSpan(block.getStartOffset());
+      builds.add(span == null ? block : span);
     }
-    return builds.reversed();
+    return List.copyOf(builds);
   }
 
   /** Drops the spans that start below {@code offset}. Their remaining blocks stay ungrouped. */

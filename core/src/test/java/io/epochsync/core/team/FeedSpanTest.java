@@ -65,6 +65,19 @@ final class FeedSpanTest {
   }
 
   @Test
+  void listsTheNewestBlocksThatFit() {
+    Feed feed = cluster.getTeam(NORTH).getFeed();
+    assertThat(feed.listSealedBlocks(Long.MAX_VALUE)).as("one span").hasSize(1);
+    assertThat(feed.listSealedBlocks(1)).isEmpty();
+
+    cluster.commitCommand(NORTH.partition(), new Command.Truncate(NORTH.name(), BLOCK_CHANGES));
+    FeedBlock newest = (FeedBlock) selectSegment(3 * BLOCK_CHANGES, 0).build();
+    long newestBytes = SizeEstimator.BINARY.estimateBytes(newest.getRawBytes(), BLOCK_CHANGES);
+    assertThat(feed.listSealedBlocks(Long.MAX_VALUE)).hasSize(3).startsWith(newest);
+    assertThat(feed.listSealedBlocks(newestBytes)).containsExactly(newest);
+  }
+
+  @Test
   void cachedSpanIsFilteredAfterEachRemoval() {
     cluster.assignPatient("first", SOUTH);
     assertThat(buildSpan()).extracting(Event.Change::patient).containsOnly("second", "kept");

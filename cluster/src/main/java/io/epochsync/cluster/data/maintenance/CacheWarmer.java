@@ -26,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  * leads: blocks without removed patients, and the states of gained ones. A reassignment wave is
  * then paid for before the tablets reconnect. Blocks wait for the end of a wave, because each
  * further removal would make them stale again. No storm is expected after purges, so their teams
- * are rebuilt slowly. Owned by the event loop.
+ * are rebuilt slowly. Each team gets a share of the cache for its newest values, which displace
+ * older ones. Owned by the event loop.
  */
 public final class CacheWarmer {
   private static final long CHECK_INTERVAL_MILLIS = 200;
@@ -46,6 +47,9 @@ public final class CacheWarmer {
   /** A wave lasts while access changes in more than this part of the teams per second. */
   private static final double WAVE_TEAM_FRACTION_PER_SECOND = 0.15;
 
+  /** States get this part of the cache in equal shares, and blocks the rest by feed length. */
+  private static final double STATE_FRACTION = 0.25;
+
   private final EventLoop loop;
   private final RaftHost host;
   private final PartitionTable<PartitionReplica> replicas;
@@ -55,6 +59,7 @@ public final class CacheWarmer {
   private Map<Team, Target> targets = new LinkedHashMap<>();
   private @Nullable Visit visit;
   private long lastCheckMillis;
+  private long totalChangeCount;
   private int remainingPacedBuilds;
   private int runningBuildCount;
   private boolean isInWave;
@@ -87,6 +92,10 @@ public final class CacheWarmer {
       this.team = team;
       state = replica.getState();
       observedEpoch = team.getAccessEpoch();
+    }
+
+    long countChanges() {
+      return team.getFeed().getHeadOffset() - team.getFeed().getHorizon();
     }
 
     boolean isPaced() {
@@ -148,6 +157,7 @@ public final class CacheWarmer {
         }
       }
     }
+    totalChangeCount = targets.values().stream().mapToLong(Target::countChanges).sum();
   }
 
   private void scheduleTask() {
@@ -188,13 +198,18 @@ public final class CacheWarmer {
     } else if (!target.isPaced() && target.newerBlocksEpoch != team.getAccessEpoch()) {
       stage = Stage.NEWER_BLOCKS;
     }
+    long budgetBytes = builds.getLongLivedBudgetBytes();
+    long stateBytes = (long) (budgetBytes * STATE_FRACTION / targets.size());
     Deque<SharedBuild<Payload>> missing =
-        new ArrayDeque<>(PagePlanner.listGainedStates(team, isInWave ? target.statesEpoch : -1));
+        new ArrayDeque<>(
+            PagePlanner.listGainedStates(team, isInWave ? target.statesEpoch : -1, stateBytes));
     if (stage != Stage.STATES) {
-      List<SharedBuild<Payload>> blocks = team.getFeed().listSealedBlocks();
+      double share = Math.min(1, target.countChanges() / (totalChangeCount + 1.0));
+      List<SharedBuild<Payload>> blocks =
+          team.getFeed().listSealedBlocks((long) (budgetBytes * (1 - STATE_FRACTION) * share));
       missing.addAll(stage == Stage.ALL_BLOCKS ? blocks : blocks.subList(0, blocks.size() / 2));
     }
-    missing.removeIf(build -> !builds.isWorthPreparing(build));
+    missing.removeIf(builds::isCurrent);
     return new Visit(target, team.getAccessEpoch(), stage, missing);
   }
 

@@ -278,7 +278,7 @@ public final class ReaderBalancer {
     // Every long pull needs the newest block.
     Team team = replica.getState().findTeam(teamName);
     return team != null
-            && team.getFeed().listSealedBlocks().stream()
+            && team.getFeed().listSealedBlocks(Long.MAX_VALUE).stream()
                 .limit(1)
                 .anyMatch(block -> builds.findCurrent(block) != null)
         ? Affinity.BUILT_BY_LEADER

@@ -231,10 +231,14 @@ public final class SharedBuilds {
     }
   }
 
-  /** Returns whether {@code build} is outdated, or is missing although the cache has room. */
-  public boolean isWorthPreparing(SharedBuild<?> build) {
-    SharedBuild.Stamped<?> value = findAny(build);
-    return value == null ? hasCapacity() : value.stamp() < build.getRequiredStamp();
+  public boolean isCurrent(SharedBuild<?> build) {
+    return findCurrent(build) != null;
+  }
+
+  /** Returns the memory of blocks and gained states from which no other value displaces them. */
+  public long getLongLivedBudgetBytes() {
+    long budgetBytes = getBudgetBytes();
+    return budgetBytes - budgetBytes / 16 - budgetBytes / 4;
   }
 
   void discardBuild(SharedBuild<?> build) {
@@ -257,7 +261,7 @@ public final class SharedBuilds {
 
       @Override
       public void offerValue(SharedBuild<Payload> build, SharedBuild.Stamped<Payload> value) {
-        if (findAny(build) != null || (replica.isLeader() && hasCapacity())) {
+        if (findAny(build) != null || replica.isLeader()) {
           put(replica.partition, build, value);
         }
       }
@@ -334,14 +338,6 @@ public final class SharedBuilds {
 
   private long getBudgetBytes() {
     return getUsedBytes() + memory.getFreeBytes();
-  }
-
-  /** Returns whether a further block would displace neither a block nor a guaranteed share. */
-  private boolean hasCapacity() {
-    long budgetBytes = getBudgetBytes();
-    long guaranteedBytes = budgetBytes / 16 + Math.min(spare.byteCount, budgetBytes / 4);
-    return longLived.byteCount < (budgetBytes - guaranteedBytes) * 7 / 8
-        && heapBytes < heapBudgetBytes * 7 / 8;
   }
 
   private static void visitPayload(

@@ -82,9 +82,9 @@ final class SharedBuildsTest {
     loadValue(new TestBuild("block", 1));
     TestBuild newer = new TestBuild("block", 2);
     assertThat(builds.findCurrent(newer)).isNull();
-    assertThat(builds.isWorthPreparing(newer)).isTrue();
+    assertThat(builds.isCurrent(newer)).isFalse();
     loadValue(newer);
-    assertThat(builds.isWorthPreparing(newer)).isFalse();
+    assertThat(builds.isCurrent(newer)).isTrue();
     assertThat(startedJobs).containsExactly("block@1", "block@2 from 1");
   }
 
@@ -164,7 +164,6 @@ final class SharedBuildsTest {
     Stream.of(states).forEach(key -> loadValue(new TestBuild(key, 1)));
     assertThat(selectCachedKeys(blocks)).containsExactly(blocks[0]);
     assertThat(selectCachedKeys(states)).hasSize(7);
-    assertThat(builds.isWorthPreparing(new TestBuild(blocks[1], 1))).isTrue();
 
     Stream.of(blocks).forEach(key -> loadValue(new TestBuild(key, 1)));
     assertThat(selectCachedKeys(blocks)).containsExactly(blocks);
