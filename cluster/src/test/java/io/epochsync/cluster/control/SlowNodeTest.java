@@ -143,6 +143,20 @@ final class SlowNodeTest {
   }
 
   @Test
+  void bulkLoadDoesNotKeepMostLeadersOnOneNode() {
+    cluster.getNodes().forEach(node -> node.setBulkLoad(true));
+    cluster.runFor(2_000);
+    TestNode remainingNode = cluster.getNode(0);
+    for (int nodeId : List.of(1, 2, 1, 2)) {
+      cluster.stopNode(cluster.getNode(nodeId));
+      cluster.getNode(nodeId).startProcess(false);
+      cluster.waitUntilSettled();
+    }
+    cluster.runFor(20_000);
+    assertThat(countLeaders(remainingNode)).isLessThanOrEqualTo(9);
+  }
+
+  @Test
   void endlessBulkLoadPostponesTransfersForFiveMinutes() {
     cluster.getNodes().forEach(node -> node.setBulkLoad(true));
     cluster.runFor(2_000);

@@ -1,6 +1,7 @@
 package io.epochsync.cluster.control.controller;
 
 import io.epochsync.cluster.control.state.NodeReport;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,6 +24,12 @@ final class BulkPeriod {
   /** A plan is also empty while its destination stalls, which must not restart the postponement. */
   private static final int MAX_EMPTY_ROUNDS = 120;
 
+  /**
+   * A node with more than this multiple of its share of the leaders is slower than a new leader.
+   */
+  private static final double MAX_LEADER_RATIO = 1.5;
+
+  private boolean hasOverloadedNode;
   private int remainingRounds;
   private long lastDueRound;
   private long firstDueRound = Long.MAX_VALUE;
@@ -32,6 +39,10 @@ final class BulkPeriod {
     boolean isLoaded =
         3 * reports.stream().filter(NodeReport::hasBulkLoad).count() > reports.size();
     remainingRounds = isLoaded ? TRAILING_ROUNDS : Math.max(0, remainingRounds - 1);
+    IntSummaryStatistics leaderCounts =
+        reports.stream().mapToInt(NodeReport::countPartitionLeaders).summaryStatistics();
+    hasOverloadedNode =
+        leaderCounts.getMax() > MAX_LEADER_RATIO * Math.ceil(leaderCounts.getAverage());
   }
 
   boolean isActive() {
@@ -47,7 +58,10 @@ final class BulkPeriod {
       return isDue;
     }
     lastDueRound = round;
-    if (firstDueRound > round) {
+    if (hasOverloadedNode) {
+      // The transfers then continue until the counts are even.
+      firstDueRound = round - MAX_POSTPONED_ROUNDS;
+    } else if (firstDueRound > round) {
       firstDueRound = round;
       LOGGER.info("Rebalancing waits for the end of the cluster's bulk load");
     }
