@@ -80,3 +80,28 @@ A reading of the changes after `f8533d50` found no violation of an invariant:
 It found that two TypeScript stores no longer opened on a full disk, and that a suspension did not fence a running review. Both are fixed.
 It also found that a new test had overwritten `GatedChannelTest`, which has the fence's tests on real sockets. They are restored, and pass.
 A third history, of 170 s at `77cbb41e`, had no violation in 10,822 applied writes under 12 faults.
+
+## Files after a history, and the manual's limits
+
+Each value of a history's tablets now names its patient, record and key, so a scan of the nodes' files can identify purged data. As a control, a scan
+before the sweep found 651 such values. These runs were on loopback and four shared cores, with kills and pauses only.
+
+| Load | Faults | Checked | Violations | Purges; purged values in files |
+| --- | --- | --- | --- | --- |
+| Two histories, 3 replicas | 41 | 53,702 applied writes | 0 | 672; 0 |
+| A history, 5 replicas | 57 | 39,995 applied writes | 0 | 493; 0 |
+| Three storms on data of 0.2.0, each after three kills of all nodes during the upgrade | 93 | 2.8 billion changes | 0 | 810; 0, among 180 marked patients in each |
+
+The storms counted 13,873 moved readers, 31,158 delayed bulk writes and 2,324 postponed checkpoints.
+
+Four limits in the manual were wrong results:
+
+| Limit | Fix | Rejected option |
+| --- | --- | --- |
+| Cluster calls skip the suspension check after a second, so a suspended administrator could read the manifest's cursor keys during an outage. | The manifest needs the check. | Requiring it for every cluster call would block the repair of the directory's partition. |
+| `ok-to-stop` approved a stop right after another node's crash. | It waits for the failure detector. | Probing each node needs a route from the operator to all of them. |
+| Line 1,001 of an import overtook line 1,000 for the same patient, and chose its teams. | A batch waits for running ones that share a patient. | |
+| A dry run reported a patient that would be filled as skipped. | It asks the patient's home. | |
+
+The first `SuspensionIT` once got 503 for all 12 of its users instead of about half, and did not record the details. Their hashes have that result once in 4,000
+clusters, and 14 repeats did not, so the cause is not proven. The test now chooses users by partition and prints the response.
