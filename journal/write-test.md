@@ -84,11 +84,14 @@ that is what a tablet without a token gets instead of its removals.
 When a patient moves between two teams of one tablet and the removal arrives first, the retained writes are still erased. That page is the same as
 the one for a move to a foreign team, so keeping the writes in one case keeps them in the other. The other team's partition would have to answer first, which breaks I8.
 
-## A needless hold
+## Needless holds
 
 In seed 2089, a form from before a restore was saved after its patient had left the form's team, and was held as `base_lost`. The search for the restored version
 needed the team's copy. A removal now stores the copy's admission epoch and version, and the search reads the feed without its filter.
 If a block has already erased such changes, the result is a lower bound, which is exact unless another evicted patient changed too.
+
+In seed 4007, a write from after a restore was held as `unconfirmed_replay`. The TypeScript client took a response of its previous sync for
+the probe, and recorded the write as sent before it had a token. Each session now needs its own response, and the token comes first.
 
 ## A cluster that did not start
 

@@ -56,9 +56,9 @@ export async function pushMutations(
       .filter((mutations) => mutations[0]?.team === team)
       .flat();
   };
-  if (await database.read((state) => hasUnsentMutations(state, team))) {
-    await transport.probeConnection(route.selectBaseUrl());
-  }
+  const token = (await database.read((state) => hasUnsentMutations(state, team)))
+    ? await transport.probeConnection(route.selectBaseUrl())
+    : undefined;
   const { mutations, history, sentKeyMillis } = await database.read((state) => {
     const mutations = listMutations(state);
     state.writes.recordPush(mutations);
@@ -82,7 +82,7 @@ export async function pushMutations(
   push.wasRefused = false;
   const startMillis = performance.now();
   const answers = await transport
-    .push(route.selectBaseUrl(), batch, body, history)
+    .push(route.selectBaseUrl(), batch, body, history, token)
     .catch(async (error: unknown) => {
       if (
         error instanceof ApiError &&

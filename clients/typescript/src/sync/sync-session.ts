@@ -26,6 +26,8 @@ export class SyncSession {
     private readonly context: SyncContext,
     private readonly isFollowing: boolean,
   ) {
+    // The cluster may have been restored since the last session.
+    context.isConnected = false;
     this.runner = new TaskRunner(context, isFollowing);
     this.pulls = new PullScheduler(context, this.runner, isFollowing);
     this.listenerRemovers = [

@@ -80,6 +80,7 @@ export class Transport {
     batch: RequestBatch,
     body: Uint8Array<ArrayBuffer>,
     history: string | undefined,
+    token: string | undefined,
   ): Promise<Answer<MutationResult>[]> {
     const { uploadMillis } = batch;
     const request = {
@@ -89,6 +90,7 @@ export class Transport {
       body,
       history,
       uploadMillis,
+      ...(token !== undefined && { token }),
     };
     const { firstKey, results } = decodeResults(await readBytes(this.send(request)));
     if (firstKey !== batch.mutations[0]?.key) {
@@ -169,13 +171,17 @@ export class Transport {
 
   /**
    * Sends an empty push unless the latest request was answered. A replay would hold each write that
-   * was sent during the outage before a restore.
+   * was sent during the outage before a restore. Returns the owner's token for the push.
    */
-  async probeConnection(baseUrl: string): Promise<void> {
+  async probeConnection(baseUrl: string): Promise<string> {
+    const token = await this.getOwnerToken(this.signal);
     if (!this.context.isConnected) {
       const body = new PushEncoder({}).encodeBody(0);
-      await readBytes(this.send({ baseUrl, path: 'push', mediaType: PUSH_MEDIA_TYPE, body }));
+      await readBytes(
+        this.send({ baseUrl, path: 'push', mediaType: PUSH_MEDIA_TYPE, body, token }),
+      );
     }
+    return token;
   }
 
   /** Returns the application's token, whoever it belongs to. */

@@ -15,7 +15,9 @@ export function convertPushes(jsonFetch) {
       return response;
     }
     const { results = [] } = await response.json();
-    return new Response(encodeResults(results), { headers: { 'Content-Type': PUSH_MEDIA_TYPE } });
+    const headers = new Headers(response.headers);
+    headers.set('Content-Type', PUSH_MEDIA_TYPE);
+    return new Response(encodeResults(results), { headers });
   };
 }
 

@@ -79,7 +79,7 @@ final class HistoryTracker {
       return true;
     }
     String history = getHistory();
-    if (history != null && !isConnected) {
+    if (history != null && (!isConnected || context.tokenSource.getProblem() != null)) {
       return false;
     }
     sentKeyMillis = keyMillis;

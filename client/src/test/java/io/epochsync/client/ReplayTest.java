@@ -60,6 +60,26 @@ final class ReplayTest extends ScriptedClientTest {
   }
 
   @Test
+  void writeThatLacksTheOwnersTokenDoesNotCountAsSent() {
+    transport.history = "0";
+    startFollowing();
+    client.stopFollowing();
+    writePulse(70);
+    client.close();
+    token = createToken("nurse-2", "tablet-1");
+    openClient();
+    client.startFollowing();
+    assertThat(transport.getOpen(TEAMS).fetchToken()).isNull();
+    assertThat(transport.getOpen(PUSH).fetchToken()).isNull();
+
+    transport.getOpen(PULL).respond(401, "{'code':'unauthenticated'}");
+    measureDelayMillis(PUSH);
+
+    assertThat(transport.getOpen(PUSH).fetchToken()).isNull();
+    assertThat(storage.load().metadata().sentKeyMillis()).isZero();
+  }
+
+  @Test
   void writeOfAnIdleClientIsNotSentUntilAProbeIsAnswered() {
     transport.history = "0";
     startFollowing();
