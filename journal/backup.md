@@ -60,12 +60,45 @@ only five clusters started: one copy had the ports that all copies had stored, s
 
 The export adds 8 to 11% of the samples, which is too close to the limit for one pair to decide. Requests and leases, the earlier suspects, cost under 1%. Checkpoints cost the most. The likely cause is that
 unstored events count against the checkpoint budget, so a storm that otherwise fits its reserve now exceeds it, and each checkpoint also writes the segments and feed blocks.
-Not tried: keeping an event as a reference to its log entry until a reader or a checkpoint needs it, which would also move its encoding off the state thread.
+
+Six complete later rounds missed the requirement, with a maximum lag of 2.3 to 6.1 s, snapshots of 72 to 113 s and a restore of 102 s.
+
+| Backup | Catch-up p99 by round, s |
+| --- | --- |
+| None | 30.9, 10.7, 10.7, 10.6, 14.0, 13.1 |
+| Archiving | 16.4, 12.3, 16.3, 12.1, 17.7, 11.5 |
+| Snapshot | 16.9, 13.0, 21.2, 18.7, 25.4, 12.1 |
+
+### Events as references
+
+The team's segment already has each journal entry, and drops it only in a checkpoint, which also stores the events. An unstored event is therefore now a sequence, a time and
+a position in the segment's slab. The state thread encodes nothing, a checkpoint copies the bytes, and only a reader decodes them. All entries take this path, because
+the events' lengths decide the offsets, which must be equal on all replicas.
+
+The benchmark had a fault too. Two runs at scale 0.03 took 40 and 53 s instead of 8 to 15 s, with trimmed indexes and 50 times the samples in image loads. In the one whose log was kept, 34 of 64
+leaders were misplaced after the restart, and rebalancing waited 110 s for the end of the bulk load. That may explain the outliers above. The script now waits for even leader counts.
+The following rounds have both changes, so they do not show the gain of either alone. No run had a violation.
+
+| Backup | Catch-up p99 by round, s | Encoding events, % of samples | Reading pages | Checkpoints | Collector |
+| --- | --- | --- | --- | --- | --- |
+| None | 12.7, 11.7, 11.2, 10.8, 11.0, 11.7 | 0 | 0 | 0 to 0.3 | 2.0 to 2.6 |
+| Archiving | 15.0, 12.7, 12.0, 12.1, 11.6, 14.1 | 0.1 to 0.3 | 0.5 to 1.0 | 0 to 0.3 | 2.7 to 4.4 |
+| Snapshot | 14.0, 12.1, 10.7, 11.9, 10.7, 12.4 | 0.2 to 0.4 | 0.4 to 1.1 | 0 to 0.7 | 2.3 to 5.5 |
+
+The maximum lags were 2.0, 3.3, 2.3, 1.7, 2.6 and 2.6 s. The snapshots took 70, 72, 69, 94, 83 and 97 s, and the restore 93 s.
+
+Archiving still adds 10.3% at the median and 12% on average, although these columns add only about 2% of the samples. The rest is unexplained. Not tested: whether it comes from the backup's
+syncs on the nodes' disk, or from its 128 requests a second. Compilers take 16 to 27% of the samples in all three cases, because the nodes have just started.
 
 ## Faults found in review
 
 - With `--retention` below `--interval`, a purge's `backupsExpireAt` preceded the deletion of the newest backup, which stays until it is replaced.
-  `BackupTest.reportsNoExpiryBeforeTheNextSnapshot` covers it.
+  The start of the next snapshot was still too early. The expiry now allows that snapshot a whole interval, and moves ahead while it is late.
+  A fixed time would require deleting the only complete backup.
+- A restored cluster knew no stores and no backups, so a purge looked complete. The binary export now has both. A restored store has epoch 0, and epoch 1 stands for all
+  removals of the lost history. Restoring the access logs would have spared listing stores that had confirmed an old purge, but they resync anyway.
+- A node that started from an old copy of its disk kept erased data. Its own cleanup would not suffice, because it can send a snapshot first, so `OldDiskCheck` starts a sweep on all nodes.
+  Without the check, all four cases of `ErasureTest.nodeThatStartsFromAnOldCopyOfItsDiskErasesAgain` fail.
 - The round in which a cursor expired was still archived. After a restore from copies of disks, its other pages can be from the new history.
   Dropping that round was not enough: a stream that answered rounds before the expired one still added its page, and a restore then applied a write of the new
   history on top of the lost one. `BackupTest.archivesNoPageOfTheNewHistoryAfterAnUndeclaredRestore` shows it. A page from a new term now waits for `HistoryGuard`.
@@ -75,8 +108,8 @@ Not tried: keeping an event as a reference to its log entry until a reader or a 
 ## The drill in the simulation
 
 `SegmentBuilder` has no threads or clock, and `Restorer` takes its executors, so the simulation runs both. That replaced the simulation's own reader of the export.
-The first 300 seeds found two gaps, which the documents now state:
+The first 300 seeds found two gaps:
 
-- A patient whose import was archived only in its home's stream comes back in that team alone, and a repeated import skips it. The operator must repeat the assignment.
+- A patient whose import was archived only in its home's stream came back in that team alone, and a repeated import skipped it. Its creation event now has the whole assignment.
 - When a patient moves between two teams of one tablet, the removal can arrive first, and erases the writes that the tablet kept for a replay. Delaying the erasure
   until the other teams have answered would break "removals come first".
