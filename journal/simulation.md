@@ -146,6 +146,7 @@ and the tablet has not shown a copy before. Two exemptions from I13 for such vie
 | **A key without an expiry mark.** A leader whose clock was behind the horizon committed a key that was already expired, and a shortcut skipped it. | Reading the code for the first bug | The shortcut is reset. Clocks now jump by up to 30 days. |
 | **One replica applied a decision that the others had canceled.** The cancellation did not mark the patient as dirty, so an eviction or a restart lost it. | I1, 3 of 60 seeds | The cancellation enters the next checkpoint. |
 | **A status call acknowledged a write that a mirror lacked.** It waited for the mirrors and then read the patient. The read included a write from a later checkpoint. | I3, 3 of 1,800 seeds | A read that finds a later version is repeated. |
+| **A write ignored the hold of its dependency.** The clock jumped by over 14 days while the dependency's entry was uncommitted, so its repeat was held as `key_expired`. The leader looked up the first pending entry of that key. The chart was right, because that entry applied the dependency. | I13, seed 400856 on `14bc2b8f` | The last pending entry of a key counts. |
 
 The benchmark has a smaller model of the same rule for `on_conflict: hold`. At scale 0.005 it reported 5 violations against
 a server that still had the old conflict rules, and none among 15,333 applied and 5,995 held writes with the new ones.

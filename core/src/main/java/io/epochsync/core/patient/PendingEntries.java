@@ -57,15 +57,19 @@ final class PendingEntries {
     return nextSlot;
   }
 
-  /** Returns the entry with {@code key} among those from {@code firstSlot} on, or null. */
+  /**
+   * Returns the last entry with {@code key} among those from {@code firstSlot} on, or null. A key
+   * has two if a clock jump has expired the first.
+   */
   @Nullable JournalEntry findEntry(int firstSlot, String key) {
     int keyHash = key.hashCode();
+    JournalEntry last = null;
     for (int slot = firstSlot; slot != NO_SLOT; slot = nextSlots[slot]) {
       if (keyHashes[slot] == keyHash && Objects.requireNonNull(entries[slot]).key().equals(key)) {
-        return entries[slot];
+        last = entries[slot];
       }
     }
-    return null;
+    return last;
   }
 
   List<JournalEntry> listEntries(int firstSlot) {

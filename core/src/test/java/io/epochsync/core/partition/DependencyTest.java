@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochsync.core.command.Authority;
 import io.epochsync.core.command.Command;
+import io.epochsync.core.command.CommandResult;
 import io.epochsync.core.command.WriteOutcome;
 import io.epochsync.core.patient.IdempotencyKeys;
 import io.epochsync.protocol.Dependency;
@@ -151,6 +152,30 @@ final class DependencyTest extends PatientFixture {
   }
 
   @Test
+  void latestPendingOutcomeOfADependencyCounts() {
+    Mutation first = createDependent(createTimestampedKey(0), 1, NONE, updateChart("dose", 1));
+    Command earlier = preparePush(home.name(), List.of(first));
+    cluster.advanceTime(2 * IdempotencyKeys.RETENTION_MILLIS);
+    Command later =
+        preparePush(
+            home.name(),
+            List.of(createDependent(createTimestampedKey(0), 1, NONE, updateChart("bed", 1))));
+    Command repeat =
+        preparePush(
+            home.name(),
+            List.of(
+                first,
+                createDependent(
+                    "a", 1, List.of(dependOn(first.key(), "dose")), updateChart("dose", 2))));
+    cluster.commitCommand(home.partition(), earlier);
+    cluster.commitCommand(home.partition(), later);
+
+    assertThat(((CommandResult.Written) cluster.commitCommand(home.partition(), repeat)).outcomes())
+        .extracting(outcome -> ((WriteOutcome.Decided) outcome).result().reason())
+        .containsExactly(Reason.KEY_EXPIRED, Reason.DEPENDS_ON_HELD);
+  }
+
+  @Test
   void baseOfALostHistoryWithoutARestoredVersionIsLost() {
     cluster.purgePatient("p1", "visit");
     writeAtVersion("colleague", OTHER_DEVICE, 2, updateChart("dose", 0));
@@ -166,12 +191,14 @@ final class DependencyTest extends PatientFixture {
   }
 
   private List<WriteOutcome> commitPreparedPush(List<Mutation> mutations) {
-    return commitDecision(
-        team ->
-            cluster
-                .getLeader(home)
-                .prepareCommand(
-                    new Command.Push(team, NURSE, new Authority.AsAdministrator(), mutations),
-                    cluster.getTimeMillis()));
+    return commitDecision(team -> preparePush(team, mutations));
+  }
+
+  private Command preparePush(String team, List<Mutation> mutations) {
+    return cluster
+        .getLeader(home)
+        .prepareCommand(
+            new Command.Push(team, NURSE, new Authority.AsAdministrator(), mutations),
+            cluster.getTimeMillis());
   }
 }
