@@ -33,6 +33,22 @@ The limit was 190 s. In the run that reached it, the virtual cores waited 586 s 
 Three of the four measured rounds of queued writes took 2.8 to 4.0 CPU-seconds at `8a15ea3`, and the other one 12.2 or 14.8.
 Rounds of 0.2.0 took 2.9 to 8.8. The expensive round was not profiled.
 
+### `19d20936`
+
+Two rounds of `shift-change.yaml` at scale 0.0625, with TLS, 2 cores and 8 GiB per server, and zero violations. Other jobs shared the machine. They
+disturbed the last run most, whose generator lagged by 368 ms, so the third round was canceled.
+
+| | `19d20936` | 0.1.0 | 0.2.0 |
+| --- | --- | --- | --- |
+| Catch-up p99, s | 5.5, 10.1 | 2.6, 2.9 | 3.2, 3.8 |
+| Catch-up maximum, s | 6.3, 15.2 | 6.8, 7.3 | 8.7, 8.7 |
+| p99 of the push step, s | 5.3, 8.1 | 2.0, 2.4 | 2.7, 3.3 |
+| Live write p99, ms | 101, 228 | 55, 62 | 52, 75 |
+| Server CPU, s | 36, 78 | 34, 36 | 45, 47 |
+
+In the first round, the same CPU time gave twice the p99 of 0.1.0. The suspect is [`BulkLimit`](push-admission.md), which stays small for a backlog of under 8 s, so that
+resyncs get the CPU before the pushes have ended. One run with a target of 1 s was too disturbed to use.
+
 ## The storm of 0.1.0 at scale 0.125
 
 ### With a server killed at the peak

@@ -50,3 +50,13 @@ Each is one run with zero violations. The first row's setup differs, so it shows
 and 24 to 35 ms in the third, so the pause explains only a part of their difference. About 1% of the writes met a closed port, and waited for the client's first backoff of 50 to 100 ms.
 
 Not built: loading a partition's indexes on its next leader before a planned transfer.
+
+## Too much postponement
+
+After all three nodes of a cluster had restarted, 34 of 64 leaders were misplaced, and a bulk period kept them so for 110 s. The storm at scale 0.03 took 40 s instead of 8 to 12 s.
+A node with more than 1.5 times its share now ends the postponement. That fix has only a simulated test.
+
+## A rolling restart on real machines
+
+Three servers with 4 cores, each with a full-size server's data and 6,250 writes/s in all, restarted in 62 s on `19d20936`, with zero violations. The live write p99 of 5 s was 8.5 s
+once while the first came back, and 2.8 to 9.8 s for 35 s from the stop of the third. The other two processes were then 15 and 45 s old, and led all partitions. No profile was taken.
