@@ -9,6 +9,7 @@ import io.epochsync.server.tls.TestChains;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -37,6 +38,29 @@ final class NodeLifecycleIT {
       Files.writeString(file, original.replace("partitions: 4", "partitions: 8"));
       assertThat(runFailingServer(file, ""))
           .contains("cluster.partitions is 8, but the cluster was created with 4");
+    }
+  }
+
+  @Test
+  void newNodeWithAWrongClusterSettingIsNotRegistered() throws Exception {
+    Map<String, Object> overrides = new HashMap<>();
+    AdminRunner admin = new AdminRunner("--data-dir", directory.toString());
+    try (LocalCluster cluster =
+        LocalCluster.start(createOptions().withNodeConfigOverrides(_ -> overrides))) {
+      for (String setting : List.of("partitions", "replicas")) {
+        overrides.put("cluster", Map.of(setting, 5));
+        cluster.startNode(3);
+
+        assertThat(cluster.getProcess(3).waitFor()).isOne();
+        assertThat(cluster.getLogFile(3)).content().contains("cluster." + setting + " is 5, but");
+        assertThat(admin.readJson("status").path("nodes")).hasSize(3);
+        Files.delete(cluster.getNodeDirectory(3).resolve("node.yaml"));
+      }
+
+      overrides.clear();
+      cluster.startNode(3);
+      cluster.waitUntilReady(3);
+      assertThat(admin.readJson("status").path("nodes")).hasSize(4);
     }
   }
 

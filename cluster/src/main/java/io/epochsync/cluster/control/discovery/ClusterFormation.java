@@ -143,7 +143,10 @@ public final class ClusterFormation {
     state.applyChanges(member.changes());
     state.requireSupportedLevel(cache.getSupportedLevels());
     NodeRecord record = state.findNode(config.nodeId());
-    if (record == null) {
+    String mismatch = state.getSettings().findMismatch(config);
+    if (mismatch != null) {
+      loop.halt(new IllegalStateException(mismatch));
+    } else if (record == null) {
       scheduleRound("waiting for the controller to register this node");
     } else if (!record.descriptor().peerAddress().equals(config.peerAddress())) {
       scheduleRound(

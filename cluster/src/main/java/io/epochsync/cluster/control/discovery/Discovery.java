@@ -109,7 +109,9 @@ public final class Discovery {
       setAddress(peer.descriptor());
     } else if (controller != null
         && state.findNode(peer.descriptor().id()) == null
-        && peer.supportedLevels().contains(state.getFeatureLevel())) {
+        && peer.supportedLevels().contains(state.getFeatureLevel())
+        && state.getSettings().findMismatch(peer.partitionCount(), peer.replicationFactor())
+            == null) {
       registration = controller.registerNode(peer.descriptor());
     }
     return registration.handle(

@@ -28,15 +28,20 @@ public record ClusterSettings(
 
   /** Returns an error message if {@code config} has other values, and otherwise null. */
   public @Nullable String findMismatch(ClusterNodeConfig config) {
+    return findMismatch(config.partitionCount(), config.replicationFactor());
+  }
+
+  /** As {@link #findMismatch(ClusterNodeConfig)}, for the values that another node announces. */
+  public @Nullable String findMismatch(int nodePartitionCount, int nodeReplicationFactor) {
     String format = "%s is %d, but the cluster was created with %d, which cannot change";
-    if (config.partitionCount() != partitionCount) {
+    if (nodePartitionCount != partitionCount) {
       return String.format(
-          Locale.ROOT, format, "cluster.partitions", config.partitionCount(), partitionCount);
+          Locale.ROOT, format, "cluster.partitions", nodePartitionCount, partitionCount);
     }
-    return config.replicationFactor() == replicationFactor
+    return nodeReplicationFactor == replicationFactor
         ? null
         : String.format(
-            Locale.ROOT, format, "cluster.replicas", config.replicationFactor(), replicationFactor);
+            Locale.ROOT, format, "cluster.replicas", nodeReplicationFactor, replicationFactor);
   }
 
   @Override
