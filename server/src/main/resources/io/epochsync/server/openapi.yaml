@@ -1527,11 +1527,12 @@ components:
         - {patient: p3, teams: [north], records: [{record: chart, fields: {pulse: 64}}]}
     ImportResult:
       type: object
-      required: [changed, created, existing, errors, filled, skipped]
+      required: [changed, created, existing, errors, filled, filledLines, skipped]
       properties:
         changed: {type: boolean}
         reason: {$ref: "#/components/schemas/UnchangedReason"}
         filled: {type: integer}
+        filledLines: {type: array, items: {type: integer}}
         skipped: {type: array, items: {$ref: "#/components/schemas/SkippedLine"}}
         created: {type: integer}
         existing: {type: integer}

@@ -1,9 +1,8 @@
 package io.epochsync.cli.admin;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toSet;
 
-import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -13,7 +12,6 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Deque;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -53,6 +51,7 @@ final class ImportCommand extends AdminSubcommand implements Callable<Integer> {
 
   private record Upload(
       List<JsonLinesReader.Line> lines,
+      List<ImportLine> summaries,
       Set<String> patients,
       String digest,
       Future<JsonNode> response) {
@@ -64,6 +63,7 @@ final class ImportCommand extends AdminSubcommand implements Callable<Integer> {
 
   private final Deque<Upload> uploads = new ArrayDeque<>();
   private final ArrayNode skippedLines = Json.MAPPER.createArrayNode();
+  private final ImportDryRun dryRun = new ImportDryRun();
   private long createdCount;
   private long filledCount;
   private long existingCount;
@@ -89,7 +89,9 @@ final class ImportCommand extends AdminSubcommand implements Callable<Integer> {
           existingCount += lines.size();
           continue;
         }
-        Set<String> patients = readPatientIds(lines);
+        List<ImportLine> summaries =
+            lines.stream().map(line -> ImportLine.parse(line.content())).toList();
+        Set<String> patients = summaries.stream().map(ImportLine::patient).collect(toSet());
         if (!uploads.stream()
             .allMatch(earlier -> Collections.disjoint(earlier.patients, patients))) {
           finishUploads(0, checkpoint, errors);
@@ -97,6 +99,7 @@ final class ImportCommand extends AdminSubcommand implements Callable<Integer> {
         Upload upload =
             new Upload(
                 lines,
+                summaries,
                 patients,
                 digest,
                 executor.submit(() -> client.send("POST", path, "application/x-ndjson", body)));
@@ -137,6 +140,9 @@ final class ImportCommand extends AdminSubcommand implements Callable<Integer> {
     while (uploads.size() > maxRemainingCount) {
       Upload upload = uploads.remove();
       JsonNode response = awaitResponse(upload);
+      if (isDryRun) {
+        response = dryRun.applyBatch(upload.summaries(), response);
+      }
       createdCount += response.path("created").asLong();
       existingCount += response.path("existing").asLong();
       filledCount += response.path("filled").asLong();
@@ -181,25 +187,6 @@ final class ImportCommand extends AdminSubcommand implements Callable<Integer> {
               + requireNonNull(e.getCause()).getMessage(),
           e);
     }
-  }
-
-  private static Set<String> readPatientIds(List<JsonLinesReader.Line> lines) {
-    Set<String> patients = new HashSet<>();
-    for (JsonLinesReader.Line line : lines) {
-      try (JsonParser parser = Json.MAPPER.createParser(line.content())) {
-        parser.nextToken();
-        for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
-          if (parser.nextToken() == JsonToken.VALUE_STRING && name.equals("patient")) {
-            patients.add(parser.getText());
-            break;
-          }
-          parser.skipChildren();
-        }
-      } catch (IOException _) {
-        // The server reports the malformed line.
-      }
-    }
-    return patients;
   }
 
   private static byte[] joinLines(List<JsonLinesReader.Line> lines) {

@@ -8,6 +8,7 @@ import io.epochsync.cli.LocalClusterOptions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
@@ -126,28 +127,44 @@ final class AdminCommandIT {
     assertThat(admin.readJson("patient list").findValuesAsText("patient")).doesNotContain("p7");
   }
 
-  @Test
-  void dryRunOfAnImportPredictsTheResultOfEachLine() throws IOException {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 1000})
+  void dryRunOfAnImportPredictsTheResultOfEachLine(int linesPerBatch) throws IOException {
+    String prefix = "dry" + linesPerBatch;
     String chart = ",'records':[{'record':'chart','fields':{'bed':1}}]";
-    for (String patient : List.of("dry-empty", "dry-blocked")) {
-      admin.runSuccessfully("patient unassign", patient);
+    for (String suffix : List.of("-empty", "-blocked")) {
+      admin.runSuccessfully("patient unassign", prefix + suffix);
     }
-    admin.runUnsuccessfully("purge records dry-blocked chart");
-    Path file =
-        writeLines(
+    admin.runUnsuccessfully("purge records " + prefix + "-blocked chart");
+    List<String> templates =
+        List.of(
+            "{'patient':'dry-new','teams':[],'records':[]}",
+            "{'patient':'dry-new','teams':[]}",
             "{'patient':'dry-new','teams':[]}",
             "{'patient':'dry-new','teams':[]" + chart + "}",
+            "{'patient':'dry-new','teams':[]}",
             "{'patient':'dry-new','teams':[]" + chart + "}",
+            "{'teams':[]" + chart + ",'patient':'dry-full'}",
+            "{'patient':'dry-full','teams':[]" + chart + "}",
             "{'patient':'dry-empty','teams':[]}",
             "{'patient':'dry-empty','teams':[]" + chart + "}",
             "{'patient':'dry-empty','teams':[]" + chart + "}",
-            "{'patient':'dry-blocked','teams':[]" + chart + "}");
+            "{'patient':'dry-blocked','teams':[]" + chart + "}",
+            "{'patient':'dry-blocked','teams':[],'records':[{'record':'note','fields':{'bed':1}}]}");
+    List<String> lines = new ArrayList<>();
+    for (String template : templates) {
+      lines.add(template.replace("dry", prefix));
+      while (lines.size() % 1000 >= linesPerBatch) {
+        lines.add("{}"); // Invalid lines pad the batch.
+      }
+    }
+    Path file = writeLines(lines.toArray(String[]::new));
 
-    JsonNode prediction = admin.readJson("import --dry-run", file);
-    JsonNode result = admin.readJson("import", file);
+    JsonNode prediction = Json.MAPPER.readTree(admin.run("import --dry-run --json", file).output());
+    JsonNode result = Json.MAPPER.readTree(admin.run("import --json", file).output());
 
-    assertThat(result.get("filled").asInt()).isEqualTo(2);
-    for (String member : List.of("created", "filled", "existing", "skipped")) {
+    assertThat(result.get("filled").asInt()).isEqualTo(3);
+    for (String member : List.of("created", "filled", "existing", "skipped", "errorCount")) {
       assertThat(prediction.get(member)).as(member).isEqualTo(result.get(member));
     }
   }

@@ -84,8 +84,12 @@ final class PatientRoutes {
       ImportParser.Import parsed, List<AdminService.ImportOutcome> outcomes) {
     List<ImportParser.LineError> errors = new ArrayList<>(parsed.errors());
     List<SkippedLine> skipped = new ArrayList<>();
+    List<Integer> filledLines = new ArrayList<>();
     for (int index = 0; index < outcomes.size(); index++) {
       AdminService.ImportedPatient patient = parsed.patients().get(index);
+      if (outcomes.get(index) == AdminService.ImportOutcome.FILLED) {
+        filledLines.add(parsed.lines().get(index));
+      }
       if (outcomes.get(index) == AdminService.ImportOutcome.EXISTING) {
         skipped.add(
             new SkippedLine(parsed.lines().get(index), patient.patient(), "already_exists"));
@@ -103,11 +107,12 @@ final class PatientRoutes {
     }
     errors.sort(Comparator.comparingInt(ImportParser.LineError::line));
     int createdCount = Collections.frequency(outcomes, AdminService.ImportOutcome.CREATED);
-    int filledCount = Collections.frequency(outcomes, AdminService.ImportOutcome.FILLED);
+    int filledCount = filledLines.size();
     return Documents.encode(
         Documents.describeChange(createdCount + filledCount > 0, "no_line_imported")
             .put("created", createdCount)
             .put("filled", filledCount)
+            .putPOJO("filledLines", filledLines)
             .put("existing", skipped.size())
             .putPOJO("skipped", skipped)
             .putPOJO("errors", errors));

@@ -58,6 +58,11 @@ public final class ImportPreview {
     if (line.records().isEmpty() || !entries.containsKey(line.patient())) {
       return completedFuture(!line.records().isEmpty());
     }
+    return queryCanFill(directories, line);
+  }
+
+  /** Returns whether {@code line} would fill its patient, which must exist. */
+  static CompletableFuture<Boolean> queryCanFill(Directories directories, ImportedPatient line) {
     return directories
         .callHomeLeader(
             line.patient(),

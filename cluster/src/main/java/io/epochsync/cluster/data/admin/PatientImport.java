@@ -161,11 +161,7 @@ final class PatientImport {
   private CompletableFuture<ImportOutcome> createPatient(AdminCall part, Encoded patient) {
     CompletableFuture<ImportOutcome> earlier = submitted.get(patient.source.patient());
     if (earlier != null) {
-      return earlier.thenApply(
-          outcome ->
-              (outcome == ImportOutcome.CREATED || outcome == ImportOutcome.FILLED)
-                  ? ImportOutcome.EXISTING
-                  : outcome);
+      return importRepeatedPatient(part, patient.source, earlier);
     }
     AccessOperation creation =
         new AccessOperation.CreatePatient(
@@ -189,6 +185,29 @@ final class PatientImport {
     if (!patient.source.records().isEmpty()) {
       submitted.put(patient.source.patient(), result);
     }
+    return result;
+  }
+
+  /** If the {@code earlier} lines had only purged records, {@code line} can fill the patient. */
+  private CompletableFuture<ImportOutcome> importRepeatedPatient(
+      AdminCall part, AdminService.ImportedPatient line, CompletableFuture<ImportOutcome> earlier) {
+    // The queries run concurrently, and avoid one sequential commit for each line.
+    CompletableFuture<Boolean> canFill =
+        ImportPreview.queryCanFill(directories, line).exceptionally(_ -> true);
+    CompletableFuture<ImportOutcome> skipped = completedFuture(ImportOutcome.EXISTING);
+    CompletableFuture<ImportOutcome> result =
+        earlier.thenCompose(
+            outcome ->
+                switch (outcome) {
+                  case CREATED, FILLED -> skipped;
+                  case EXISTING ->
+                      canFill.thenCompose(fills -> fills ? fillPatient(part, line) : skipped);
+                  default -> completedFuture(outcome);
+                });
+    submitted.put(
+        line.patient(),
+        earlier.thenCombine(
+            result, (first, second) -> first == ImportOutcome.EXISTING ? second : first));
     return result;
   }
 
