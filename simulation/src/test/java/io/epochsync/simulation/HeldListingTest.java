@@ -3,53 +3,198 @@ package io.epochsync.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochsync.cluster.api.HeldWriteService;
+import io.epochsync.consensus.simulated.SimulatedNetwork;
 import io.epochsync.protocol.Mutation;
 import io.epochsync.protocol.Operation;
 import io.epochsync.protocol.Operations;
+import io.epochsync.simulation.cluster.SimulatedNode;
+import io.epochsync.simulation.workload.Administrator;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The listings of held writes while their patient moves. */
+/** The listings and counts of held writes while their patient moves. */
 final class HeldListingTest {
-  private final Scenario scenario = new Scenario(2);
+  private static final int MOVE_COUNT = 100;
+
+  private final Scenario scenario = new Scenario(3);
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void listingIsCompleteDuringAHandoff(boolean namesPatient) {
     assertThat(scenario.awaitResult(listHeldKeys(namesPatient))).as("an unknown patient").isEmpty();
-    scenario.importPatient("p1", "north");
-    Mutation update = Mutation.of("key", "p1", Operations.of(Operation.update("missing")));
+    holdWrite("p1");
+
+    assertThat(queryDuringMoves(() -> listHeldKeys(namesPatient))).containsExactly(List.of("key"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void countIsExactDuringAHandoff(boolean isTeamReviewer) {
+    holdWrite("p1");
+    List<String> teams = isTeamReviewer ? List.of("north", "south") : null;
+
+    assertThat(queryDuringMoves(() -> describeCounts(scenario.leader, teams)))
+        .containsExactlyInAnyOrder("1 [north=1]", "1 [south=1]");
+  }
+
+  @Test
+  void listingIsCompleteIfItSpansSeveralHandoffs() {
+    holdWrite("p1");
+    delayPackets();
+
+    assertThat(queryDuringMoves(() -> listHeldKeys(false))).containsExactly(List.of("key"));
+  }
+
+  @Test
+  void countIsExactIfItSpansSeveralHandoffs() {
+    holdWrite("p1");
+    delayPackets();
+
+    assertThat(queryDuringMoves(() -> describeCounts(scenario.leader, null)))
+        .containsExactlyInAnyOrder("1 [north=1]", "1 [south=1]");
+  }
+
+  @Test
+  void countIsExactWhileOneOfTwoRecipientsIsUnreachable() {
+    scenario.awaitResult(scenario.administrator.createTeam("west"));
+    SimulatedNode source = findTeamLeader("north");
+    SimulatedNode mirror = findTeamLeader("south");
+    SimulatedNode newHome = findTeamLeader("west");
+    assertThat(List.of(source, mirror, newHome)).doesNotHaveDuplicates();
+    holdWrite("p1");
+
+    int stalledCount = 0;
+    for (int delayMillis = 0; delayMillis < 40; delayMillis++) {
+      var assignment = scenario.administrator.assignPatient("p1", List.of("west", "south"));
+      scenario.scheduler.runFor(delayMillis);
+      scenario.cluster.getNetwork().blockLink(mirror.getMachine(), source.getMachine());
+      scenario.scheduler.runFor(200);
+
+      assertThat(scenario.awaitResult(describeCounts(newHome, null)))
+          .isIn("1 [north=1]", "1 [south=1, west=1]");
+      assertThat(scenario.awaitResult(listHeldKeys(newHome, null, null))).containsExactly("key");
+      stalledCount += assignment.isDone() ? 0 : 1;
+      scenario.cluster.getNetwork().unblockLinks();
+      scenario.awaitResult(assignment);
+      scenario.awaitResult(scenario.administrator.assignPatient("p1", List.of("north")));
+    }
+    assertThat(stalledCount).isPositive();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"p1", "p2", "p3", "p4"})
+  void sourceThatMissesTheEndOfItsHandoffDoesNotReportOutdatedTeams(String patient) {
+    scenario.awaitResult(scenario.administrator.createTeam("west"));
+    SimulatedNode source = findTeamLeader("north");
+    SimulatedNode newHome = findTeamLeader("south");
+    SimulatedNode observer = findTeamLeader("west");
+    Administrator administrator = new Administrator(scenario.cluster, List.of(observer));
+    holdWrite(patient);
+
+    int checkedCount = 0;
+    for (int delayMillis = 0; delayMillis < 40; delayMillis++) {
+      var assignments =
+          administrator
+              .assignPatient(patient, List.of("south"))
+              .thenCompose(_ -> administrator.assignPatient(patient, List.of("west")));
+      scenario.scheduler.runFor(delayMillis);
+      scenario.cluster.getNetwork().blockLink(newHome.getMachine(), source.getMachine());
+      scenario.scheduler.runFor(300);
+
+      if (assignments.isDone()) {
+        checkedCount++;
+        assertThat(scenario.awaitResult(describeCounts(observer, null))).isEqualTo("1 [west=1]");
+        assertThat(scenario.awaitResult(listHeldKeys(observer, "south", null))).isEmpty();
+        assertThat(scenario.awaitResult(describeCounts(observer, List.of("south"))))
+            .isEqualTo("0 []");
+      }
+      scenario.cluster.getNetwork().unblockLinks();
+      scenario.awaitResult(assignments);
+      scenario.scheduler.runFor(10_000);
+      scenario.awaitResult(administrator.assignPatient(patient, List.of("north")));
+    }
+    assertThat(checkedCount).isPositive();
+  }
+
+  private SimulatedNode findTeamLeader(String team) {
+    scenario.awaitResult(scenario.administrator.setMembership(team, Scenario.NURSE.user(), true));
+    return scenario
+        .awaitResult(scenario.cluster.listTeams(scenario.leader, Scenario.NURSE))
+        .stream()
+        .filter(route -> route.team().equals(team))
+        .flatMap(
+            route ->
+                scenario.cluster.getNodes().stream()
+                    .filter(node -> node.getClientUrl().equals(route.replicas().getFirst())))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private void delayPackets() {
+    scenario
+        .cluster
+        .getNetwork()
+        .setConditions(new SimulatedNetwork.Conditions(500, 0, 0, 0.05, 100));
+  }
+
+  private void holdWrite(String patient) {
+    scenario.importPatient(patient, "north");
+    Mutation update = Mutation.of("key", patient, Operations.of(Operation.update("missing")));
     scenario.awaitResult(
         scenario.cluster.pushMutations(scenario.leader, Scenario.NURSE, List.of(update)));
+  }
 
-    List<CompletableFuture<List<String>>> listings = new ArrayList<>();
-    for (int move = 0; move < 20; move++) {
+  /** Starts {@code query} once per millisecond, and returns its distinct results. */
+  private <T> List<T> queryDuringMoves(Supplier<CompletableFuture<T>> query) {
+    List<CompletableFuture<T>> results = new ArrayList<>();
+    for (int move = 0; move < MOVE_COUNT; move++) {
       var assignment =
           scenario.administrator.assignPatient("p1", List.of(move % 2 == 0 ? "south" : "north"));
       while (!assignment.isDone()) {
-        listings.add(listHeldKeys(namesPatient));
+        results.add(query.get());
         scenario.scheduler.runFor(1);
       }
     }
+    return results.stream().map(scenario::awaitResult).distinct().toList();
+  }
 
-    assertThat(listings.stream().map(scenario::awaitResult).distinct())
-        .containsExactly(List.of("key"));
+  /** Returns the total, followed by the count of each team. */
+  private CompletableFuture<String> describeCounts(
+      SimulatedNode node, @Nullable List<String> reviewerTeams) {
+    var reviewer = reviewerTeams == null ? null : new HeldWriteService.Reviewer(reviewerTeams);
+    return scenario
+        .cluster
+        .callNode(node, process -> process.getHeldWriteService().countHeldWrites(reviewer))
+        .thenApply(
+            summary ->
+                summary.total()
+                    + " "
+                    + summary.queues().stream()
+                        .map(queue -> queue.team() + "=" + queue.count())
+                        .toList());
   }
 
   private CompletableFuture<List<String>> listHeldKeys(boolean namesPatient) {
+    return listHeldKeys(scenario.leader, null, namesPatient ? "p1" : null);
+  }
+
+  private CompletableFuture<List<String>> listHeldKeys(
+      SimulatedNode node, @Nullable String team, @Nullable String patient) {
     return scenario
         .cluster
         .callNode(
-            scenario.leader,
+            node,
             process ->
                 process
                     .getHeldWriteService()
                     .listHeldWrites(
-                        new HeldWriteService.Filter(
-                            null, namesPatient ? "p1" : null, null, false, null, null),
+                        new HeldWriteService.Filter(team, patient, null, false, null, null),
                         null,
                         null,
                         10))

@@ -11,6 +11,8 @@ import io.epochsync.core.store.Prefetch;
 import io.epochsync.core.store.RowValue;
 import io.epochsync.core.store.Store;
 import io.epochsync.core.store.Table;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -26,10 +28,13 @@ public final class HeldListing {
   private static final RecordCodec<TeamRow> TEAM_CODEC = RecordCodec.of(TeamRow.class);
   private static final String TEAM_MAP = "teams";
 
+  /** Exceeds the duration of a query of all partitions. */
+  private static final long DEPARTURE_RETENTION_MILLIS = 60_000;
+
   private final Partition partition;
   private final PagedMap<Row, RowValue<Row>> rows;
   private final PagedMap<TeamRow, RowValue<TeamRow>> teamRows;
-  private long lastDepartureMillis;
+  private final Deque<Departure> departures = new ArrayDeque<>();
 
   /**
    * A patient whose held writes {@code teams} review.
@@ -42,6 +47,13 @@ public final class HeldListing {
       List<String> teams,
       @Nullable Long handoffId,
       HeldTotals totals) {}
+
+  /** The end of the handoff that removed {@code entry}, at the time of its log entry. */
+  public record Departure(Entry entry, long timeMillis) {
+    boolean isExpired(long nowMillis) {
+      return nowMillis - timeMillis > DEPARTURE_RETENTION_MILLIS;
+    }
+  }
 
   /** An entry in the queue of {@code team}. */
   private record TeamRow(String team, Entry entry) {
@@ -79,12 +91,15 @@ public final class HeldListing {
         .map(TeamRow::entry);
   }
 
-  /**
-   * Returns the time of the last entry that ended a listed patient's handoff since this replica was
-   * loaded, or 0.
-   */
-  public long getLastDepartureMillis() {
-    return lastDepartureMillis;
+  /** Returns the recent departures since this replica was loaded. */
+  public Stream<Departure> streamDepartures(long nowMillis) {
+    return departures.stream().filter(departure -> !departure.isExpired(nowMillis));
+  }
+
+  /** Returns whether the team {@code home} has the copy with the held writes of {@code patient}. */
+  public boolean hasHomeCopy(String home, String patient) {
+    PatientCopy copy = partition.findCopy(home, patient);
+    return copy != null && copy.getRole() != PatientCopy.Role.MIRROR;
   }
 
   public PatientCopy getCopy(Entry entry) {
@@ -162,7 +177,10 @@ public final class HeldListing {
     Row row = findRow(patient);
     if (row != null && Objects.equals(Objects.requireNonNull(row.entry).handoffId, handoffId)) {
       removeRow(row);
-      lastDepartureMillis = timeMillis;
+      departures.addLast(new Departure(row.entry, timeMillis));
+      while (departures.getFirst().isExpired(timeMillis)) {
+        departures.removeFirst();
+      }
     }
   }
 

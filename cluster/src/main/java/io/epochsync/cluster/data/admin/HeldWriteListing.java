@@ -4,7 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.epochsync.cluster.RpcTypes;
 import io.epochsync.cluster.api.AdminService;
-import io.epochsync.cluster.api.ApiCalls;
 import io.epochsync.cluster.api.HeldWriteService;
 import io.epochsync.cluster.api.HeldWriteService.HeldSummary;
 import io.epochsync.cluster.data.replica.PartitionReplica;
@@ -21,20 +20,20 @@ import io.epochsync.core.patient.ContentSnapshot;
 import io.epochsync.core.patient.HeldWrite;
 import io.epochsync.core.patient.PatientCopy;
 import io.epochsync.core.store.Store;
-import io.epochsync.protocol.ErrorCode;
 import io.epochsync.protocol.MutationResult.Reason;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -73,16 +72,55 @@ public final class HeldWriteListing {
       String afterPatient,
       long afterMillis,
       String afterKey,
-      int limit) {}
+      int limit) {
+    Query restrictToPatient(String patient, String patientHome) {
+      return new Query(
+          new HeldWriteService.Filter(
+              filter.team(),
+              patient,
+              filter.search(),
+              filter.isDiscarded(),
+              filter.reason(),
+              filter.user()),
+          patientHome,
+          afterPatient,
+          afterMillis,
+          afterKey,
+          limit);
+    }
+  }
 
   /** The writes up to the position of {@code end}, or all if that is null. */
   record Answer(List<HeldSummary> writes, @Nullable HeldSummary end, boolean isMoving) {}
 
-  /** {@code departureAgeMillis} is the time since a listed patient last left the partition. */
-  record Reply(Answer answer, long departureAgeMillis) {}
+  record Reply(
+      Answer answer,
+      List<MovingPatients.Departure> departures,
+      List<MovingPatients.Source> sources) {
+    boolean isAtHome() {
+      return !answer.isMoving;
+    }
+
+    /** Returns the answer without the writes of the sources that {@code filter} rejects. */
+    Answer filterSources(Predicate<MovingPatients.Source> filter) {
+      Set<String> rejected =
+          sources.stream()
+              .filter(filter.negate())
+              .map(MovingPatients.Source::patient)
+              .collect(Collectors.toSet());
+      return new Answer(
+          answer.writes.stream().filter(write -> !rejected.contains(write.patient())).toList(),
+          answer.end,
+          answer.isMoving);
+    }
+  }
 
   /** A home with matching writes, whose ledger any thread can read. */
-  private record Home(String patient, @Nullable TeamRef admissionTeam, ContentSnapshot content) {}
+  private record Home(
+      String patient,
+      @Nullable TeamRef admissionTeam,
+      ContentSnapshot content,
+      MovingPatients.@Nullable Source source) {}
 
   /** The homes of one answer, which ends after {@code endPatient} unless that is null. */
   private record Selection(List<Home> homes, @Nullable String endPatient, boolean isMoving) {}
@@ -99,19 +137,18 @@ public final class HeldWriteListing {
         MergedListing.parsePosition(POSITION, after == null ? START_POSITION : after);
     // All writes of a patient or a team can be in one partition, so each may fill the page.
     MergedListing listing = new MergedListing(limit, 1);
-    Function<@Nullable String, Query> createQuery =
-        home ->
-            new Query(
-                filter,
-                home,
-                position.group(1),
-                Long.parseLong(position.group(2)),
-                position.group(3),
-                listing.getPartitionLimit());
+    Query query =
+        new Query(
+            filter,
+            null,
+            position.group(1),
+            Long.parseLong(position.group(2)),
+            position.group(3),
+            listing.getPartitionLimit());
     String patient = filter.patient();
     return (patient == null
-            ? listAtAllHomes(createQuery.apply(null))
-            : listAtHome(patient, createQuery))
+            ? listAtAllHomes(query)
+            : MovingPatients.ignoreUnknownPatient(listAtHome(patient, query)))
         .thenApply(
             answers -> {
               AdminService.Listing<HeldSummary> page =
@@ -129,22 +166,28 @@ public final class HeldWriteListing {
             });
   }
 
-  /**
-   * If a home has left its partition during the call, its new partition may have answered before it
-   * arrived. A second round then finds it.
-   */
   private CompletableFuture<List<Answer>> listAtAllHomes(Query query) {
-    long startMillis = loop.getMonotonicMillis();
+    MovingPatients moving = new MovingPatients(loop, directories);
     return callAllPartitions(query)
         .thenCompose(
             replies -> {
-              long elapsedMillis = loop.getMonotonicMillis() - startMillis;
-              return replies.stream().allMatch(reply -> reply.departureAgeMillis > elapsedMillis)
-                  ? completedFuture(replies)
-                  : callAllPartitions(query)
-                      .thenApply(later -> Stream.concat(replies.stream(), later.stream()).toList());
-            })
-        .thenApply(replies -> replies.stream().map(Reply::answer).toList());
+              Set<String> foundPatients = new HashSet<>();
+              for (Reply reply : replies) {
+                moving.addDepartures(reply.departures);
+                reply.sources.forEach(moving::addSource);
+                reply
+                    .filterSources(_ -> false)
+                    .writes
+                    .forEach(write -> foundPatients.add(write.patient()));
+              }
+              return moving
+                  .queryHomes(foundPatients, LIST, query::restrictToPatient, Reply::isAtHome)
+                  .thenApply(
+                      homeReplies ->
+                          Stream.concat(replies.stream(), homeReplies.stream())
+                              .map(reply -> reply.filterSources(moving::isCurrent))
+                              .toList());
+            });
   }
 
   /** Asks again if the content of a selected home was deleted before it was read. */
@@ -159,16 +202,11 @@ public final class HeldWriteListing {
   }
 
   /** Awaits the end of a handoff. */
-  private CompletableFuture<List<Answer>> listAtHome(
-      String patient, Function<@Nullable String, Query> createQuery) {
+  private CompletableFuture<Answer> listAtHome(String patient, Query query) {
     return directories
-        .callHomeLeader(patient, LIST, createQuery, reply -> !reply.answer.isMoving)
-        .thenApply(reply -> List.of(reply.answer))
-        .exceptionallyCompose(
-            failure ->
-                ApiCalls.toApiException(failure).getCode() == ErrorCode.NOT_FOUND
-                    ? completedFuture(List.of())
-                    : CompletableFuture.failedFuture(failure));
+        .callHomeLeader(
+            patient, LIST, home -> query.restrictToPatient(patient, home), Reply::isAtHome)
+        .thenApply(Reply::answer);
   }
 
   private static CompletableFuture<Reply> listInPartition(PartitionReplica replica, Query query) {
@@ -176,29 +214,37 @@ public final class HeldWriteListing {
         .getGroup()
         .confirmLeadership()
         .thenCompose(_ -> replica.loader.runQuery(state -> selectHomes(state, query)))
-        .thenCompose(
-            selection ->
-                selection.homes.isEmpty()
-                    ? completedFuture(finishAnswer(selection, List.of()))
-                    : replica.store.runJob(
-                        EventLoop.Priority.READ, store -> readWrites(store, selection, query)))
-        .thenApply(answer -> new Reply(answer, measureDepartureAge(replica)));
+        .thenCompose(selection -> createReply(replica, selection, query));
   }
 
-  private static long measureDepartureAge(PartitionReplica replica) {
-    long departureMillis = replica.getState().getHeldListing().getLastDepartureMillis();
-    return replica.isLeader()
-        ? Math.max(0, replica.getLeadership().commands.readClock().wallMillis() - departureMillis)
-        : 0;
+  private static CompletableFuture<Reply> createReply(
+      PartitionReplica replica, Selection selection, Query query) {
+    var departures = MovingPatients.listDepartures(replica, entry -> matchesQuery(entry, query));
+    var sources = selection.homes.stream().flatMap(home -> Stream.ofNullable(home.source)).toList();
+    return (selection.homes.isEmpty()
+            ? completedFuture(finishAnswer(selection, List.of()))
+            : replica.store.runJob(
+                EventLoop.Priority.READ, store -> readWrites(store, selection, query)))
+        .thenApply(answer -> new Reply(answer, departures, sources));
+  }
+
+  private static boolean matchesQuery(HeldListing.Entry entry, Query query) {
+    String team = query.filter.team();
+    String search = query.filter.search();
+    return entry.totals().hasWrites(query.filter.isDiscarded())
+        && entry.patient().compareTo(query.afterPatient) >= 0
+        && (query.home == null || entry.handoffId() == null)
+        && (team == null || entry.teams().contains(team))
+        && (search == null
+            || entry.patient().toLowerCase(Locale.ROOT).contains(search.toLowerCase(Locale.ROOT)));
   }
 
   private static Selection selectHomes(Partition state, Query query) {
     String onlyPatient = query.filter.patient();
-    if (query.home != null && onlyPatient != null) {
-      PatientCopy home = state.findCopy(query.home, onlyPatient);
-      if (home == null || home.getRole() == PatientCopy.Role.MIRROR) {
-        return new Selection(List.of(), null, true);
-      }
+    if (query.home != null
+        && onlyPatient != null
+        && !state.getHeldListing().hasHomeCopy(query.home, onlyPatient)) {
+      return new Selection(List.of(), null, true);
     }
     // A patient's ID is at or after the position of each page of its own listing.
     String firstPatient =
@@ -211,13 +257,11 @@ public final class HeldWriteListing {
             .streamEntriesFrom(query.filter.team(), firstPatient)
             .takeWhile(entry -> onlyPatient == null || onlyPatient.equals(entry.patient()))
             .iterator();
-    String search = Objects.requireNonNullElse(query.filter.search(), "").toLowerCase(Locale.ROOT);
     List<HeldListing.Entry> selected = new ArrayList<>();
     String endPatient = null;
     for (int visitedCount = 1; endPatient == null && entries.hasNext(); visitedCount++) {
       HeldListing.Entry entry = entries.next();
-      if (entry.totals().hasWrites(query.filter.isDiscarded())
-          && entry.patient().toLowerCase(Locale.ROOT).contains(search)) {
+      if (matchesQuery(entry, query)) {
         selected.add(entry);
       }
       if (visitedCount == MAX_VISITED_ENTRIES || selected.size() == MAX_SELECTED_PATIENTS) {
@@ -236,7 +280,10 @@ public final class HeldWriteListing {
             ? state.getDirectory().findPatient(entry.patient())
             : null;
     return new Home(
-        entry.patient(), listed == null ? null : listed.findAdmissionTeam(), copy.createSnapshot());
+        entry.patient(),
+        listed == null ? null : listed.findAdmissionTeam(),
+        copy.createSnapshot(),
+        MovingPatients.Source.find(state.getHeldListing(), entry));
   }
 
   /** Runs on a worker, and has one ledger in memory at a time. */

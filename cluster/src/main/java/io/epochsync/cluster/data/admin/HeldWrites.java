@@ -107,7 +107,9 @@ public final class HeldWrites implements HeldWriteService {
         loop,
         () ->
             authorizeReviewer(reviewer)
-                .thenCompose(_ -> new HeldWriteCounts(router).countWrites(reviewerTeams)));
+                .thenCompose(
+                    _ ->
+                        new HeldWriteCounts(loop, router, directories).countWrites(reviewerTeams)));
   }
 
   @Override

@@ -37,6 +37,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PartitionReplica implements DataPlane.Replica, PartitionListener {
   public final int partition;
+  public final EventLoop loop;
   public final StoreJobs store;
   public final StateLoader loader;
   public final AppliedIndexWaiters appliedIndex;
@@ -80,6 +81,7 @@ public final class PartitionReplica implements DataPlane.Replica, PartitionListe
     this.leaderFactory = leaderFactory;
     this.partition = partition;
     this.store = store;
+    this.loop = loop;
     appliedIndex = new AppliedIndexWaiters(loop);
     inboxWaiters = new InboxWaiters(loop, this::getState);
     leases = new LeaseHolder(loop, view, config, router, partition, appliedIndex);
