@@ -161,6 +161,23 @@ The model now reads from the hold's entry which dependencies the server did not 
 From then on it is exact about groups, copies and conflicts, and the exemptions are gone. Only tablets could reach the case.
 The direct writer now omits half of its acknowledged versions, and seeds 0 to 99 hold 8 such writes.
 
+## The seeds before 0.3.0
+
+| Commit | Seeds | Failures | Seeds of the drill, which all passed |
+| --- | --- | --- | --- |
+| `8ff301cb` | 300000 to 302499 | 301426, in the simulated store | |
+| `f7372e26` | 302500 to 304999 | | |
+| `882fb0e5` | 305000 to 312499 | | |
+| `8329ebb9` | 312500 to 324999 | | 300000 to 300599 |
+| `5f8a1e61` | 325000 to 332499 | | 301000 to 301299 |
+| `14bc2b8f` | 332500 to 339999, 400000 to 409999 | 400856, in the server | |
+| `dc226fe1` | 340000 to 342499 | | 302000 to 302599 |
+
+Each failed seed passes on its commit with only its fix added. All 26 deliberate bugs were found on `882fb0e5`.
+
+The profile is still flat, with no method above 4%. With `JAVA_TOOL_OPTIONS="-Xms4g -Xmn3g -XX:+UseTransparentHugePages -XX:+UseCompactObjectHeaders"`,
+a seed took 0.64 to 1.09 CPU-seconds, depending on the machine's other load. The options were not measured alone.
+
 ## What the seeds reach
 
 The events of `simulation/run 0 2000` on `58290e5`, which took 1,786 CPU-seconds:
