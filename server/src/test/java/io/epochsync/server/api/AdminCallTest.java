@@ -133,7 +133,7 @@ class AdminCallTest {
     String original = sendWithKey("import", "POST import", body);
     assertThat(original)
         .contains(
-            "'created':1,'filled':1,'existing':1,'skipped':[{'line':2,'patient':'deleted','reason':'already_exists'}]");
+            "'created':1,'filled':1,'filledLines':[1],'existing':1,'skipped':[{'line':2,'patient':'deleted','reason':'already_exists'}]");
     assertThat(sendWithKey("import", "POST import", body)).isEqualTo(original);
     assertThat(sendCall("POST import", body)).contains("'changed':false", "'existing':3");
     assertThat(sendCall("GET patients/empty", "")).contains(largeNote);
