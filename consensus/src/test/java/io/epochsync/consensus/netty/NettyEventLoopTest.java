@@ -46,12 +46,16 @@ final class NettyEventLoopTest {
     List<String> order = new ArrayList<>();
     CompletableFuture<Void> completion = new CompletableFuture<>();
 
+    // A timer runs before both queues. A task could use up its queue's time slice.
     loop.execute(
-        () -> {
-          loop.executeBulk(() -> order.add("bulk"));
-          loop.executeBulk(() -> completion.complete(null));
-          loop.execute(() -> order.add("live"));
-        });
+        () ->
+            loop.schedule(
+                1,
+                () -> {
+                  loop.executeBulk(() -> order.add("bulk"));
+                  loop.executeBulk(() -> completion.complete(null));
+                  loop.execute(() -> order.add("live"));
+                }));
 
     completion.get(60, TimeUnit.SECONDS);
     assertThat(order).containsExactly("live", "bulk");
