@@ -280,7 +280,7 @@ public final class ReaderBalancer {
     return team != null
             && team.getFeed().listSealedBlocks(Long.MAX_VALUE).stream()
                 .limit(1)
-                .anyMatch(block -> builds.findCurrent(block) != null)
+                .anyMatch(builds::isCurrent)
         ? Affinity.BUILT_BY_LEADER
         : Affinity.UNBUILT;
   }

@@ -34,6 +34,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SharedBuilds {
   private static final int ENTRY_OVERHEAD_BYTES = 200;
+  private static final int SHORT_LIVED_DIVISOR = 16;
+  private static final int SPARE_DIVISOR = 4;
 
   /** Bounds the time for which a batch keeps an urgent job from its worker. */
   private static final int MAX_BATCH_BUILDS = 16;
@@ -238,7 +240,7 @@ public final class SharedBuilds {
   /** Returns the memory of blocks and gained states from which no other value displaces them. */
   public long getLongLivedBudgetBytes() {
     long budgetBytes = getBudgetBytes();
-    return budgetBytes - budgetBytes / 16 - budgetBytes / 4;
+    return budgetBytes - budgetBytes / SHORT_LIVED_DIVISOR - budgetBytes / SPARE_DIVISOR;
   }
 
   void discardBuild(SharedBuild<?> build) {
@@ -293,7 +295,8 @@ public final class SharedBuilds {
     }
     Region region = getRegion(build);
     region.removeEntry(build.getKey());
-    while (region.equals(shortLived) && shortLived.byteCount > getBudgetBytes() / 16) {
+    while (region.equals(shortLived)
+        && shortLived.byteCount > getBudgetBytes() / SHORT_LIVED_DIVISOR) {
       shortLived.evictEntry();
     }
     SharedBuild.Stamped<T> stored =
@@ -320,10 +323,10 @@ public final class SharedBuilds {
     if (usedBytes == 0) {
       return false;
     }
-    if (shortLived.byteCount * 16 > usedBytes) {
+    if (shortLived.byteCount * SHORT_LIVED_DIVISOR > usedBytes) {
       shortLived.evictEntry();
     } else {
-      (spare.byteCount * 4 > usedBytes ? spare : longLived).evictEntry();
+      (spare.byteCount * SPARE_DIVISOR > usedBytes ? spare : longLived).evictEntry();
     }
     return true;
   }
