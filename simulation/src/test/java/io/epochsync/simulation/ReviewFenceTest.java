@@ -4,10 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochsync.client.Edit;
 import io.epochsync.cluster.api.AdminService;
-import io.epochsync.cluster.api.GatedResponse;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.core.patient.HeldWrite;
-import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.Mutation;
 import io.epochsync.protocol.Operation;
 import io.epochsync.protocol.Operations;
@@ -75,26 +73,8 @@ final class ReviewFenceTest {
   }
 
   private SimulatedSocket startReview(CompletableFuture<Boolean> hasArrived) {
-    return scenario.cluster.startRead(
-        scenario.otherNode,
-        "p1",
-        "k",
-        new SimulatedSocket.Receiver() {
-          @Override
-          public void onResponse(GatedResponse response) {
-            hasArrived.complete(true);
-          }
-
-          @Override
-          public void onRefusal(ApiException refusal) {
-            hasArrived.complete(false);
-          }
-
-          @Override
-          public void onReset() {
-            hasArrived.complete(false);
-          }
-        });
+    ArrivalReceiver receiver = () -> hasArrived;
+    return scenario.cluster.startRead(scenario.otherNode, "p1", "k", receiver);
   }
 
   private CompletableFuture<?> startPurge(PurgeScope scope) {

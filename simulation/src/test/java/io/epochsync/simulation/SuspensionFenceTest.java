@@ -5,9 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochsync.cluster.api.AdminCall;
 import io.epochsync.cluster.api.ApiCalls;
 import io.epochsync.cluster.api.ExportService;
-import io.epochsync.cluster.api.GatedResponse;
 import io.epochsync.consensus.runtime.EventLoop;
-import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ErrorCode;
 import io.epochsync.simulation.FenceTest.PageStage;
 import io.epochsync.simulation.FenceTest.ServingReplica;
@@ -34,24 +32,8 @@ final class SuspensionFenceTest {
     EXPORT
   }
 
-  /** Completes {@code hasArrived} when the read of {@code user} ends. */
   private record Reader(String user, CompletableFuture<Boolean> hasArrived)
-      implements SimulatedSocket.Receiver {
-    @Override
-    public void onResponse(GatedResponse response) {
-      hasArrived.complete(true);
-    }
-
-    @Override
-    public void onRefusal(ApiException refusal) {
-      hasArrived.complete(false);
-    }
-
-    @Override
-    public void onReset() {
-      hasArrived.complete(false);
-    }
-
+      implements ArrivalReceiver {
     @Override
     public String findAdministrator() {
       return user;

@@ -150,16 +150,7 @@ final class ReleaseTest extends PatientFixture {
 
     assertThat(findReview("b").plan().steps().getFirst().missingDependencies())
         .containsExactly("a");
-    assertThat(releaseWrites(2L, "b"))
-        .containsExactly(
-            new WriteOutcome.Decided(
-                MutationResult.refused(Reason.DEPENDS_ON_HELD, "copy or discard it")));
-    assertThat(
-            commitDecision(
-                team ->
-                    new Command.Review(
-                        team, "p1", Action.COPY, List.of("b"), 2L, "admin", null, -1)))
-        .containsExactly(createReleased(3));
+    assertOnlyCopySucceeds("b", 2L, 3);
     assertThat(writeAfter("b", 1, List.of(), updateChart("dose", 500)).reason())
         .isEqualTo(Reason.DISCARDED);
   }
@@ -271,7 +262,11 @@ final class ReleaseTest extends PatientFixture {
     writeOperations(createTimestampedKey(0), updateChart("bed", 1));
     writeAfter("a", 2, List.of(dependOn(key)), updateChart("unit", 2));
 
-    assertThat(releaseWrites(null, "a"))
+    assertOnlyCopySucceeds("a", null, 4);
+  }
+
+  private void assertOnlyCopySucceeds(String key, Long reviewedVersion, long expectedVersion) {
+    assertThat(releaseWrites(reviewedVersion, key))
         .containsExactly(
             new WriteOutcome.Decided(
                 MutationResult.refused(Reason.DEPENDS_ON_HELD, "copy or discard it")));
@@ -279,8 +274,15 @@ final class ReleaseTest extends PatientFixture {
             commitDecision(
                 team ->
                     new Command.Review(
-                        team, "p1", Action.COPY, List.of("a"), null, "admin", null, ++lastCallId)))
-        .containsExactly(createReleased(4));
+                        team,
+                        "p1",
+                        Action.COPY,
+                        List.of(key),
+                        reviewedVersion,
+                        "admin",
+                        null,
+                        ++lastCallId)))
+        .containsExactly(createReleased(expectedVersion));
   }
 
   private static WriteOutcome createReleased(long version) {
