@@ -10,20 +10,20 @@ import java.util.List;
 import java.util.Map;
 
 /** Runs shell scripts in one directory, with {@code epochsync} in their {@code PATH}. */
-final class Shell implements AutoCloseable {
+public final class Shell implements AutoCloseable {
   private static final Path BIN_DIRECTORY = Path.of("../bin").toAbsolutePath().normalize();
 
   private final Path directory;
   private final Map<String, String> environment;
   private final List<Process> processes = new ArrayList<>();
 
-  Shell(Path directory, Map<String, String> environment) {
+  public Shell(Path directory, Map<String, String> environment) {
     this.directory = directory;
     this.environment = environment;
   }
 
   /** Requires exit code 0 and returns standard output. */
-  String runScript(String script) throws IOException, InterruptedException {
+  public String runScript(String script) throws IOException, InterruptedException {
     Process process = startScript(script);
     String output = new String(process.getInputStream().readAllBytes(), UTF_8);
     assertThat(process.waitFor()).as("exit code of %s after %s", script, output).isZero();

@@ -7,7 +7,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.epochsync.cli.LocalCluster;
 import io.epochsync.cli.LocalClusterOptions;
+import io.epochsync.cli.Main;
 import io.epochsync.cli.upgrade.ReleaseFixture.Exchange;
+import java.io.IOException;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,10 +23,10 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
- * Writes the {@link ReleaseFixture} of release 0.2.0, whose jars must be on the class path:
+ * Writes the {@link ReleaseFixture} of release 0.3.0, whose jars must be on the class path:
  *
  * <pre>{@code
- * java -cp "RELEASE/lib/*:cli/target/test-classes" io.epochsync.cli.upgrade.FixtureGenerator 0.2.0.zip
+ * java -cp "RELEASE/lib/*:cli/target/test-classes" io.epochsync.cli.upgrade.FixtureGenerator 0.3.0.zip
  * }</pre>
  *
  * <p>A node writes checkpoints when it stops cleanly. Node 0 has none, node 1 has them from before
@@ -38,6 +40,7 @@ final class FixtureGenerator {
 
   private static final String LARGE_PATIENT = "large";
   private static final String STALE_BASE = "'baseVersion':1,";
+  private static final long BACKUP_LAG_MILLIS = 10_000;
 
   /** Only the generator resolves it, so a test never connects to a stored peer address. */
   private static final String PEER_HOST = "fixture.invalid";
@@ -93,11 +96,17 @@ final class FixtureGenerator {
     saveCursor("mirror-nurse/tablet", "mirror");
     growLargePatient("a", 2500);
     restartAndRunRound(1, "a");
+    runCommand("export", ReleaseFixture.EXPORT_FILE);
+    runCommand("backup", "key", ReleaseFixture.BACKUP_KEY_FILE);
+    runCommand(listBackupArguments("--once"));
+    Process backup = startCommand(listBackupArguments("--interval=24h"));
     growLargePatient("b", 100);
     restartAndRunRound(2, "b");
     growLargePatient("c", 100);
     saveCursors();
     List<Exchange> responses = runReads();
+    Thread.sleep(BACKUP_LAG_MILLIS);
+    backup.destroyForcibly().waitFor();
     killDuringReassignments();
     return new ReleaseFixture(responses, List.copyOf(writesByHeldPath.values()), movingPatients);
   }
@@ -178,21 +187,27 @@ final class FixtureGenerator {
   }
 
   private void writeHeldAndPurged(String patient) throws Exception {
-    for (String key : List.of("released", "released-in-part", "discarded", "pending")) {
+    for (String key : List.of("released", "discarded", "pending")) {
       push(
           "held",
           NURSE,
           patient,
           key,
-          STALE_BASE,
+          STALE_BASE + "'after':[],",
           formatOperation("update", "order", key),
           formatOperation("create", key, "7 mg"));
     }
+    push(
+        "held",
+        NURSE,
+        patient,
+        "dependent",
+        "'after':[{'key':'pending','fields':{'pending':['dose']}}],",
+        formatOperation("update", "pending", "8 mg"));
     push("applied", NURSE, patient, "correction", "", formatOperation("update", "order", "10 mg"));
     JsonNode version = callAdmin("GET", "patients/" + patient, "").get("version");
     resolveHeldWrite(
         patient, "released", "release", "{'onConflict':'overwrite','version':" + version + "}");
-    resolveHeldWrite(patient, "released-in-part", "release", "{'onConflict':'keep'}");
     resolveHeldWrite(patient, "discarded", "discard", "");
 
     String misfiled = formatOperation("create", "misfiled", "2 mg");
@@ -230,6 +245,11 @@ final class FixtureGenerator {
     importPatient(assigned, "'north'");
     patients.add(assigned);
 
+    callAdmin("PUT", "patients/" + assigned + "/legal-hold", "{'reference':'case-4'}");
+    reads.add(ApiCall.ofAdminRead("patients/" + assigned + "/legal-hold"));
+    callAdmin(round.equals("a") ? "PUT" : "DELETE", "teams/south/late-notes", "");
+    callAdmin("PUT", "teams/east/late-notes", "");
+
     String purged = round + "-purged";
     importPatient(purged, "'north','east'");
     saveCursors();
@@ -259,12 +279,18 @@ final class FixtureGenerator {
     callAdmin("DELETE", "teams/north/members/" + former, "");
     pushDose("held", former + "/tablet", round + "-single", "former-member", "");
     pushDose("held", former + "/tablet", round + "-refused", "admission", admission);
+
+    String suspended = round + "-suspended";
+    callAdmin("PUT", "teams/north/members/" + suspended, "");
+    callAdmin("PUT", "users/" + suspended + "/suspension", "");
+    reads.add(ApiCall.ofAdminRead("users/" + suspended));
   }
 
   private List<Exchange> runReads() throws Exception {
     for (String team : TEAMS) {
       reads.add(ApiCall.ofPull(team + "-nurse/tablet", team, "{}"));
       reads.add(ApiCall.ofAdminRead("teams/" + team + "/members"));
+      reads.add(ApiCall.ofAdminRead("teams/" + team + "/late-notes"));
       reads.add(ApiCall.ofAdminRead("teams/" + team + "/patients"));
     }
     for (String patient : patients) {
@@ -283,7 +309,9 @@ final class FixtureGenerator {
     for (ApiCall read : reads) {
       ObjectNode response = (ObjectNode) read.send(cluster, 0);
       // A held write's review is computed by the rules of the running release, not stored.
-      response.remove(List.of("current", "conflicts", "group"));
+      response.remove(List.of("history", "group"));
+      // It depends on the current time.
+      response.path("purges").forEach(purge -> ((ObjectNode) purge).remove("backupsExpireAt"));
       responses.add(new Exchange(read, response));
     }
     return responses;
@@ -310,6 +338,41 @@ final class FixtureGenerator {
     for (int node = 0; node < ReleaseFixture.NODE_COUNT; node++) {
       cluster.killNode(node);
     }
+  }
+
+  private static String[] listBackupArguments(String option) {
+    return new String[] {
+      "backup",
+      "run",
+      ReleaseFixture.BACKUP_DIRECTORY,
+      "--key-file",
+      ReleaseFixture.BACKUP_KEY_FILE,
+      option
+    };
+  }
+
+  private void runCommand(String... arguments) throws Exception {
+    if (startCommand(arguments).waitFor() != 0) {
+      throw new IllegalStateException("epochsync " + String.join(" ", arguments) + " has failed");
+    }
+  }
+
+  private Process startCommand(String... arguments) throws IOException {
+    List<String> command =
+        new ArrayList<>(
+            List.of(
+                ProcessHandle.current().info().command().orElseThrow(),
+                "-cp",
+                System.getProperty("java.class.path"),
+                Main.class.getName()));
+    command.addAll(List.of(arguments));
+    ProcessBuilder builder =
+        new ProcessBuilder(command)
+            .directory(cluster.getOptions().directory().toFile())
+            .inheritIO();
+    builder.environment().put("EPOCHSYNC_URL", String.join(",", cluster.getClientUrls()));
+    builder.environment().put("EPOCHSYNC_TOKEN", cluster.createAdminToken());
+    return builder.start();
   }
 
   private void saveCursors() throws Exception {

@@ -21,10 +21,24 @@ import java.util.zip.ZipOutputStream;
  */
 record ReleaseFixture(List<Exchange> reads, List<Exchange> writes, List<String> movingPatients) {
   static final int NODE_COUNT = 3;
+
+  /** These files are in the archives from release 0.3.0 on. The export has its checkpoint. */
+  static final String EXPORT_FILE = "changes.jsonl";
+
+  static final String BACKUP_DIRECTORY = "backups";
+  static final String BACKUP_KEY_FILE = "backup.key";
+
   private static final int PARTITION_COUNT = 4;
   private static final String FILE_NAME = "expected.json";
   private static final String ARCHIVED_PATHS =
-      FILE_NAME + "|cluster-created|node-./(node.yaml|data/(log|store)/(?!LOG).*)";
+      String.join(
+          "|",
+          FILE_NAME,
+          EXPORT_FILE + ".*",
+          BACKUP_DIRECTORY + "/.*",
+          BACKUP_KEY_FILE,
+          "cluster-created",
+          "node-./(node.yaml|data/(log|store)/(?!LOG).*)");
 
   record Exchange(ApiCall call, JsonNode response) {}
 

@@ -1,7 +1,9 @@
 package io.epochsync.cli.upgrade;
 
 import static io.epochsync.cli.upgrade.ApiCall.ADMINISTRATOR;
-import static io.epochsync.cli.upgrade.ReleaseFixture.NODE_COUNT;
+import static io.epochsync.cli.upgrade.ReleaseFixture.BACKUP_DIRECTORY;
+import static io.epochsync.cli.upgrade.ReleaseFixture.BACKUP_KEY_FILE;
+import static io.epochsync.cli.upgrade.ReleaseFixture.EXPORT_FILE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,6 +12,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.epochsync.cli.LocalCluster;
 import io.epochsync.cli.LocalClusterOptions;
 import io.epochsync.cli.admin.AdminRunner;
+import io.epochsync.cli.recovery.Shell;
 import io.epochsync.cli.upgrade.ReleaseFixture.Exchange;
 import io.epochsync.consensus.LevelRange;
 import io.epochsync.consensus.netty.NettyEventLoop;
@@ -41,7 +44,7 @@ final class ReleasedDataIT {
   @TempDir private Path directory;
 
   @ParameterizedTest
-  @ValueSource(strings = {"0.1.0", "0.2.0"})
+  @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0"})
   void everythingThatAReleaseAcknowledgedIsOnEveryReplica(String release) throws Exception {
     ReleaseFixture fixture = ReleaseFixture.extractArchive(release, directory);
     LocalClusterOptions options = ReleaseFixture.createOptions(directory, "");
@@ -59,7 +62,9 @@ final class ReleasedDataIT {
       assertResponsesOnEveryNode(cluster, reads);
       assertReassignmentsFinish(cluster, fixture.movingPatients());
       assertStaleWritesAreHeld(cluster);
-      assertOldCursorNeedsNoTokenUntilADeviceIsRevoked(cluster, reads);
+      if (!release.equals("0.3.0")) {
+        assertOldCursorNeedsNoTokenUntilADeviceIsRevoked(cluster, reads);
+      }
       charts = writeToEveryPatient(cluster);
       cluster.killNode(0);
     }
@@ -72,7 +77,65 @@ final class ReleasedDataIT {
       Conditions.waitUntil(
           "no replica waits or has diverged",
           () -> admin.readJson("status").get("isSettled").asBoolean());
-      assertThat(admin.runSuccessfully("status")).contains("feature level: 3");
+      assertThat(admin.runSuccessfully("status")).contains("feature level: 4");
+    }
+  }
+
+  @Test
+  void backupOfAReleaseIsRestored() throws Exception {
+    ReleaseFixture fixture = ReleaseFixture.extractArchive("0.3.0", directory);
+    String archive = " " + BACKUP_DIRECTORY + " --key-file " + BACKUP_KEY_FILE;
+    try (Shell shell = new Shell(directory, Map.of())) {
+      String dataId =
+          ApiCall.MAPPER
+              .readTree(shell.runScript("epochsync backup verify --json" + archive))
+              .at("/backups/0/dataId")
+              .asText();
+      LocalClusterOptions options =
+          LocalClusterOptions.of(
+                  directory.resolve("restored"), 1, 3, LocalClusterOptions.findFreeBasePort(1))
+              .withJvmOptions(List.of("-Xmx512m"))
+              .withConfigOverrides(Map.of("cluster", Map.of("restoreDataId", dataId)));
+      try (LocalCluster cluster = LocalCluster.start(options)) {
+        shell.runScript("epochsync restore --data-dir restored" + archive);
+        ApiCall.ofAdmin("POST", "cluster/open", "").send(cluster, 0);
+
+        List<Exchange> reads =
+            fixture.reads().stream()
+                .filter(read -> read.call().path().matches("/v1/admin/(patients/.*|.*/late-notes)"))
+                .toList();
+        assertThat(reads).hasSizeGreaterThan(50);
+        assertResponsesOnEveryNode(cluster, reads);
+        assertRetriesAreDuplicates(cluster, fixture.writes());
+      }
+    }
+  }
+
+  @Test
+  void exportOfAReleaseContinuesAtItsCheckpoint() throws Exception {
+    ReleaseFixture.extractArchive("0.3.0", directory);
+    try (Shell shell = new Shell(directory, Map.of());
+        LocalCluster cluster = LocalCluster.start(ReleaseFixture.createOptions(directory, ""))) {
+      shell.runScript(
+          "epochsync export later.jsonl --data-dir . --checkpoint-file "
+              + EXPORT_FILE
+              + ".checkpoint");
+
+      Map<String, JsonNode> lastEvents = new TreeMap<>();
+      for (String line : shell.runScript("cat " + EXPORT_FILE + " later.jsonl").lines().toList()) {
+        JsonNode event = ApiCall.MAPPER.readTree(line);
+        JsonNode previous =
+            event.has("sequence") ? lastEvents.put(event.get("patient").asText(), event) : null;
+        if (previous != null) {
+          assertThat(event.get("sequence").asLong())
+              .as(line)
+              .isEqualTo(previous.get("sequence").asLong() + 1);
+        }
+      }
+      for (String patient : List.of("large", "b-single", "b-shared", "b-moved")) {
+        assertThat(lastEvents.get(patient).get("version"))
+            .isEqualTo(ApiCall.ofAdminRead("patients/" + patient).send(cluster, 0).get("version"));
+      }
     }
   }
 
@@ -114,7 +177,7 @@ final class ReleasedDataIT {
   private static void assertResponsesOnEveryNode(LocalCluster cluster, List<Exchange> reads)
       throws Exception {
     for (Exchange read : reads) {
-      for (int node = 0; node < NODE_COUNT; node++) {
+      for (int node = 0; node < cluster.getClientUrls().size(); node++) {
         JsonNode actual = read.call().send(cluster, node);
         assertThat(containsJson(actual, read.response()))
             .as("node %d, %s:%n%s%nexpected:%n%s", node, read.call(), actual, read.response())
@@ -179,7 +242,7 @@ final class ReleasedDataIT {
     assertThat(listPatients(cluster, "destination")).isEmpty();
   }
 
-  /** A cursor of these releases names no device, so it could be that of the revoked one. */
+  /** A cursor of 0.1.0 or 0.2.0 names no device, so it could be that of the revoked one. */
   private static void assertOldCursorNeedsNoTokenUntilADeviceIsRevoked(
       LocalCluster cluster, List<Exchange> reads) throws Exception {
     ApiCall pull =
