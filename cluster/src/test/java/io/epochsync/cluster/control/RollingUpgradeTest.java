@@ -6,7 +6,7 @@ import io.epochsync.cluster.api.AdminCall;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
-/** Nodes that support only level 1 are replaced, one at a time, with nodes that also support 3. */
+/** Nodes that support only level 1 are replaced, one at a time, with nodes that also support 4. */
 class RollingUpgradeTest {
   private final SinglePartition partition = new SinglePartition(1);
   private final TestCluster cluster = partition.cluster;
@@ -14,36 +14,36 @@ class RollingUpgradeTest {
   @Test
   void entriesKeepTheOldLevelUntilEveryNodeSupportsTheNewOneAndItIsCommitted() {
     for (TestNode node : cluster.getNodes()) {
-      assertRefused(3, "node " + node.getId() + " supports feature level 1");
-      restartWithLevels(node, 3);
+      assertRefused(4, "node " + node.getId() + " supports feature level 1");
+      restartWithLevels(node, 4);
       assertWriteLevel(1);
       assertThat(cluster.getStatus().nodes())
           .allSatisfy(
               entry ->
                   assertThat(entry.maxFeatureLevel())
-                      .isEqualTo(entry.id() <= node.getId() ? 3 : 1));
+                      .isEqualTo(entry.id() <= node.getId() ? 4 : 1));
     }
 
-    cluster.awaitResult(cluster.getService().commitFeatureLevel(AdminCall.of("admin"), 3));
-    assertWriteLevel(3);
+    cluster.awaitResult(cluster.getService().commitFeatureLevel(AdminCall.of("admin"), 4));
+    assertWriteLevel(4);
     assertRefused(1, "cannot be lowered");
 
     cluster.getNodes().forEach(TestNode::killProcess);
     cluster.getNodes().forEach(partition::startNode);
-    assertWriteLevel(3);
+    assertWriteLevel(4);
   }
 
   @Test
   void nodeCanReturnToItsOldReleaseOnlyBeforeTheCommit() {
     TestNode node = cluster.getNode(2);
-    cluster.getNodes().forEach(upgraded -> restartWithLevels(upgraded, 3));
+    cluster.getNodes().forEach(upgraded -> restartWithLevels(upgraded, 4));
     restartWithLevels(node, 1);
     assertWriteLevel(1);
     TestNode.DiskCopy oldDisk = node.copyDisk();
 
-    restartWithLevels(node, 3);
-    cluster.awaitResult(cluster.getService().commitFeatureLevel(AdminCall.of("admin"), 3));
-    assertWriteLevel(3);
+    restartWithLevels(node, 4);
+    cluster.awaitResult(cluster.getService().commitFeatureLevel(AdminCall.of("admin"), 4));
+    assertWriteLevel(4);
     cluster.stopNode(node);
     assertOldReleaseHalts(node);
     node.restoreDisk(oldDisk);
@@ -54,18 +54,18 @@ class RollingUpgradeTest {
 
   @Test
   void stoppedNodePreventsTheCommit() {
-    cluster.getNodes().forEach(node -> restartWithLevels(node, 3));
+    cluster.getNodes().forEach(node -> restartWithLevels(node, 4));
     cluster.stopNode(cluster.getNode(2));
     cluster.runFor(5_000);
 
-    assertRefused(3, "node 2 is not up");
+    assertRefused(4, "node 2 is not up");
   }
 
   @Test
   void firstEntryWithADigestExposesAnEarlierDivergence() {
-    cluster.getNodes().forEach(node -> restartWithLevels(node, 3));
+    cluster.getNodes().forEach(node -> restartWithLevels(node, 4));
     partition.corruptFeed(cluster.getNode(2));
-    cluster.awaitResult(cluster.getService().commitFeatureLevel(AdminCall.of("admin"), 3));
+    cluster.awaitResult(cluster.getService().commitFeatureLevel(AdminCall.of("admin"), 4));
     cluster.runFor(3_000);
     cluster.getNodes().forEach(TestNode::killProcess);
     cluster.getNodes().forEach(partition::startNode);
@@ -103,7 +103,7 @@ class RollingUpgradeTest {
     node.getMachine().setHaltHandler(halt::complete);
     node.setSupportedLevels(1, 1);
     node.startProcess(false);
-    assertThat(cluster.awaitResult(halt)).hasMessageContaining("has committed feature level 3");
+    assertThat(cluster.awaitResult(halt)).hasMessageContaining("has committed feature level 4");
     node.killProcess();
   }
 }

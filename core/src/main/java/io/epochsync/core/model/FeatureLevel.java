@@ -17,8 +17,11 @@ public final class FeatureLevel {
   /** The rules of release 0.3.0: stated dependencies, and releases of whole groups. */
   public static final int DEPENDENT_WRITES = 3;
 
+  /** The rules of release 0.4.0: an administrator's call commits its effect with its result. */
+  public static final int ATOMIC_CALLS = 4;
+
   /** The highest level that this release can apply, and the only one that it writes. */
-  public static final int LATEST = DEPENDENT_WRITES;
+  public static final int LATEST = ATOMIC_CALLS;
 
   private FeatureLevel() {}
 

@@ -12,7 +12,7 @@ import io.epochsync.protocol.ByteWriter;
  */
 public record CacheContent(int formatVersion, int node, long diskId, byte[] changes) {
   public static final String FILE_NAME = "cluster-view";
-  static final int FORMAT_VERSION = 3;
+  static final int FORMAT_VERSION = 4;
 
   public static CacheContent decode(byte[] bytes) {
     ByteReader reader = new ByteReader(bytes);

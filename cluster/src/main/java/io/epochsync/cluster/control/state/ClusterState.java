@@ -87,7 +87,7 @@ public final class ClusterState {
   }
 
   /** A cluster that release 0.1.0 created has no record, and all its nodes upgrade at once. */
-  private int featureLevel = FeatureLevel.DEPENDENT_WRITES;
+  private int featureLevel = FeatureLevel.ATOMIC_CALLS;
 
   /** Returns the version of the latest record, or 0 if the state is empty. */
   public long getVersion() {
@@ -245,10 +245,12 @@ public final class ClusterState {
       case OriginRecord newOrigin -> origin = newOrigin;
       case RecentCalls calls -> recentCalls = calls;
       case CursorKeyRing ring -> cursorKeys = ring;
-      // Release 0.2.0 recorded this level, and all its nodes upgrade at once too.
+      // Releases 0.2.0 and 0.3.0 recorded these levels, and all their nodes upgrade at once too.
       case FeatureLevelRecord(int level) ->
           featureLevel =
-              level == FeatureLevel.CHECKED_WRITES ? FeatureLevel.DEPENDENT_WRITES : level;
+              level == FeatureLevel.CHECKED_WRITES || level == FeatureLevel.DEPENDENT_WRITES
+                  ? FeatureLevel.ATOMIC_CALLS
+                  : level;
       case NodeRecord node -> {
         nodes.put(node.getId(), node);
         clientUrls =
