@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochsync.client.Edit;
 import io.epochsync.cluster.api.AdminService;
+import io.epochsync.cluster.api.HeldWriteService;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.core.patient.HeldWrite;
 import io.epochsync.protocol.Mutation;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -70,6 +72,36 @@ final class ReviewFenceTest {
     loop.setJobsSuspended(EventLoop.Priority.READ, false);
 
     assertThat(scenario.awaitResult(hasArrived)).isEqualTo(scope == PurgeScope.OTHER_PATIENT);
+  }
+
+  @Test
+  void reviewThatOutlastsTheLastHeldWriteEndsWhenATeamLosesThePatient() {
+    scenario.importPatient("shared", "north", "south");
+    Operations update = Operations.of(Operation.update("visit", Edit.createTextField("note", "b")));
+    scenario.awaitResult(
+        scenario.cluster.pushMutations(
+            scenario.leader,
+            SimulatedCluster.ADMINISTRATOR,
+            List.of(Mutation.of("last", "shared", update))));
+    CompletableFuture<Boolean> hasArrived = new CompletableFuture<>();
+    ArrivalReceiver receiver = () -> hasArrived;
+    SimulatedSocket socket =
+        scenario.cluster.startRead(scenario.otherNode, "shared", "last", receiver);
+    socket.setSpeed(SimulatedSocket.Speed.STALLED);
+    scenario.scheduler.runFor(100);
+    assertThat(socket.getUnfinishedBytes()).isPositive();
+
+    var release = new HeldWriteService.Release(List.of("last"), null, false, null, false);
+    scenario.awaitResult(
+        scenario.administrator.repeatChange(
+            "release",
+            (node, call) ->
+                node.getHeldWriteService().releaseHeldWrites(call, "shared", release, null),
+            _ -> {}));
+    scenario.awaitResult(scenario.administrator.assignPatient("shared", List.of("north")));
+    socket.setSpeed(SimulatedSocket.Speed.FAST);
+
+    assertThat(scenario.awaitResult(hasArrived)).isFalse();
   }
 
   private SimulatedSocket startReview(CompletableFuture<Boolean> hasArrived) {

@@ -8,19 +8,30 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 
 /** The {@code admin held} commands. */
 @Command(name = "held", description = "Review held writes.")
 final class HeldCommands extends AdminSubcommand {
-  /** The confirmation that a release or copy needs if it has conflicts. */
+  @Spec private CommandSpec command;
+
+  /** The review on which a release or copy is based. */
   static final class ConflictOptions {
+    @Option(
+        names = "--reviewed",
+        paramLabel = "VERSION",
+        description =
+            "Fail if a record has changed after this patient version, which 'held show' prints.")
+    @Nullable Long reviewedVersion;
+
     @Option(
         names = "--overwrite",
         paramLabel = "VERSION",
-        description =
-            "Overwrite conflicting values up to this patient version, which 'held show' prints.")
+        description = "As --reviewed, and overwrite the conflicting values.")
     @Nullable Long overwrittenVersion;
 
     @Option(
@@ -101,7 +112,13 @@ final class HeldCommands extends AdminSubcommand {
       String action, String patient, List<String> keys, ConflictOptions options)
       throws IOException {
     ObjectNode body = Json.MAPPER.createObjectNode();
-    if (options.overwrittenVersion != null) {
+    if (options.reviewedVersion != null && options.overwrittenVersion != null) {
+      throw new ParameterException(
+          command.commandLine(), "--reviewed and --overwrite are mutually exclusive");
+    }
+    if (options.reviewedVersion != null) {
+      body.put("version", options.reviewedVersion).put("history", options.history);
+    } else if (options.overwrittenVersion != null) {
       body.put("onConflict", "overwrite")
           .put("version", options.overwrittenVersion)
           .put("history", options.history);

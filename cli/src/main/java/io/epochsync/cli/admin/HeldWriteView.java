@@ -90,11 +90,9 @@ final class HeldWriteView {
     return "epochsync admin held "
         + (isCopy ? "copy " : "release ")
         + ids
-        + (hasConflicts
-            ? " --overwrite "
-                + review.path("version").asText()
-                + " --history "
-                + review.path("history").asText()
-            : "");
+        + (hasConflicts ? " --overwrite " : " --reviewed ")
+        + review.path("version").asText()
+        + " --history "
+        + review.path("history").asText();
   }
 }

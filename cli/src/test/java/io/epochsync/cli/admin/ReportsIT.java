@@ -108,6 +108,39 @@ final class ReportsIT {
   }
 
   @Test
+  void printedReleaseCommandFailsAfterARecordHasChanged() throws Exception {
+    for (String command :
+        List.of(
+            "team create changed",
+            "team grant changed doctor",
+            "team grant changed locum",
+            "patient assign ordered changed",
+            "team revoke changed locum")) {
+      admin.runSuccessfully(command);
+    }
+    pushOrderField("locum", "dose");
+    String outdatedCommand = readPrintedCommand("held show ordered dose");
+    pushOrderField("doctor", "drug");
+
+    assertThat(admin.runUnsuccessfully(outdatedCommand)).contains("record order");
+    admin.runSuccessfully(readPrintedCommand("held show ordered dose"));
+  }
+
+  private void pushOrderField(String user, String field) throws Exception {
+    var operation = Map.of("op", "create", "record", "order", "set", Map.of(field, 1));
+    var mutation = Map.of("key", field, "patient", "ordered", "operations", List.of(operation));
+    sendAsTablet(user, "/v1/push", Map.of("mutations", List.of(mutation)));
+  }
+
+  private String readPrintedCommand(String showCommand) throws Exception {
+    return admin
+        .runSuccessfully(showCommand)
+        .replaceAll("(?s).*epochsync admin (held [^\\r\\n]*).*", "$1")
+        .replace("'", "")
+        .strip();
+  }
+
+  @Test
   void lateNoteSettingIsChangedAndShown() throws Exception {
     admin.runSuccessfully("team create late");
     admin.runSuccessfully("team late-notes late --accept true");

@@ -38,9 +38,19 @@ public interface HeldWriteService {
    */
   record Release(
       List<String> keys,
-      @Nullable Long overwrittenVersion,
+      @Nullable Long reviewedVersion,
+      boolean overwritesConflicts,
       @Nullable String history,
-      boolean isCopy) {}
+      boolean isCopy) {
+    public Command.Review.Action toAction() {
+      if (overwritesConflicts) {
+        return isCopy ? Command.Review.Action.COPY : Command.Review.Action.RELEASE;
+      }
+      return isCopy
+          ? Command.Review.Action.COPY_WITHOUT_CONFLICTS
+          : Command.Review.Action.RELEASE_WITHOUT_CONFLICTS;
+    }
+  }
 
   /** A conflict of the held write {@code key}. */
   record KeyConflict(String key, MutationResult.Conflict conflict) {}

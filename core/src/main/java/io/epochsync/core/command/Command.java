@@ -60,7 +60,8 @@ public sealed interface Command {
    * Decides the held writes {@code keys}, all or none. Its result is {@link CommandResult.Written},
    * with an outcome for each key. A leader that cannot decide logs it as it is, which reroutes it.
    *
-   * @param overwrittenVersion the patient version up to which the actor accepts conflicts, or null
+   * @param reviewedVersion the patient version that the actor has seen, or null. A later change of
+   *     a record of the groups prevents a release.
    * @param reviewerTeams the teams for which the actor may decide, or null for all
    * @param callId if an attempt of a release is refused, so are the later ones
    */
@@ -69,14 +70,14 @@ public sealed interface Command {
       String patient,
       Action action,
       List<String> keys,
-      @Nullable Long overwrittenVersion,
+      @Nullable Long reviewedVersion,
       String actor,
       @Nullable List<String> reviewerTeams,
       long callId)
       implements Command {
     /** The order of the constants is part of the storage format. */
     public enum Action {
-      /** The keys must be whole groups. */
+      /** The keys must be whole groups. With a reviewed version, it overwrites their conflicts. */
       RELEASE,
       /**
        * As a release. The writes that cannot be released, of which there must be one, become the
@@ -85,7 +86,19 @@ public sealed interface Command {
       COPY,
       DISCARD,
       /** A discard of the actor's own writes. */
-      WITHDRAW
+      WITHDRAW,
+      /** As {@link #RELEASE}, but a conflict prevents it also with a reviewed version. */
+      RELEASE_WITHOUT_CONFLICTS,
+      /** As {@link #COPY}, but a conflict prevents it also with a reviewed version. */
+      COPY_WITHOUT_CONFLICTS;
+
+      public boolean isCopy() {
+        return this == COPY || this == COPY_WITHOUT_CONFLICTS;
+      }
+    }
+
+    public boolean overwritesConflicts() {
+      return reviewedVersion != null && (action == Action.RELEASE || action == Action.COPY);
     }
   }
 

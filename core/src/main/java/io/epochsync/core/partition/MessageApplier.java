@@ -209,8 +209,9 @@ final class MessageApplier {
         new Reassignment(partition, home, reassign.assignment())
             .notifyTeams(isMove ? PatientCopy.Role.HOME : PatientCopy.Role.PENDING_HOME);
     boolean hasHandoff = !plan.recipients().isEmpty();
-    if (plan.finalRole() == PatientCopy.Role.PENDING_HOME && !home.getHeldTotals().isEmpty()) {
-      // The reviewers of a team that loses the patient read from this copy too.
+    if (plan.finalRole() == PatientCopy.Role.PENDING_HOME) {
+      // The reviewers of a team that loses the patient read from this copy too. A review can
+      // outlast the last held write.
       partition.listener.onRemoval(team, team.invalidateReads(patient));
     }
     if (plan.finalRole() == null) {

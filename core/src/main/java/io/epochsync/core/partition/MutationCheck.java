@@ -16,6 +16,7 @@ import io.epochsync.protocol.Operation;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -92,7 +93,8 @@ public record MutationCheck(
       HashedOperations operations,
       WriteView view,
       SeenVersions seen,
-      Hashes hashes) {
+      Hashes hashes,
+      Function<PatientImage, ConflictFinder> findConflicts) {
     PatientIndex index = view.getIndex();
     long seenVersion = seen.getLowestVersion();
     boolean mayConflict =
@@ -107,7 +109,7 @@ public record MutationCheck(
     }
     PatientImage image = view.getImage();
     PatientIndex statuses = PatientIndex.ofRecords(image, mutation.operations(), false, hashes);
-    ConflictFinder finder = new ConflictFinder(image, mutation.operations(), seen, hashes);
+    ConflictFinder finder = findConflicts.apply(image);
     return new MutationCheck(
         checkIndex(operations, null, statuses, hash -> !finder.hasUnseenDeletion(hash)).refusal,
         mayConflict ? finder.encodeBits() : JournalEntry.NO_CONFLICTS,

@@ -34,6 +34,12 @@ final class PushDecider {
   /** One push loads about this much. The patients beyond it are skipped, and routed again. */
   private static final long MAX_PREFETCH_BYTES = 32 << 20;
 
+  /**
+   * One pass over a push scans about this many fields of whole records. The mutations beyond it are
+   * skipped, and routed again.
+   */
+  private static final long MAX_SCAN_COST = 1 << 20;
+
   private static final Decision SKIP = new Decision.Skip();
   private static final MutationResult QUOTA_RESULT =
       MutationResult.refused(MutationResult.Reason.HELD_WRITE_QUOTA);
@@ -139,6 +145,7 @@ final class PushDecider {
     private final Authority authority;
     private final @Nullable HomeWriter writer;
     private final List<Candidate> candidates;
+    private long initialScanCost = rules.getScanCost();
 
     /** The versions of the duplicates so far, whose keys a later write of the push can expire. */
     private final Map<PatientKey, Long> duplicateVersions = new HashMap<>();
@@ -208,6 +215,7 @@ final class PushDecider {
 
     /** Advances the views, and decides again what follows another write to the same patient. */
     void chainDecisions(Reservation reservation) {
+      initialScanCost = rules.getScanCost();
       Set<PatientCopy> skippedCopies = new HashSet<>();
       for (Candidate candidate : candidates) {
         PatientCopy copy = candidate.copy;
@@ -266,6 +274,9 @@ final class PushDecider {
     }
 
     private Decision attemptDecision(Candidate candidate, boolean isTrial, Prefetch prefetch) {
+      if (rules.getScanCost() - initialScanCost > MAX_SCAN_COST) {
+        return SKIP;
+      }
       Decision decision =
           partition.store.attempt(
               prefetch,

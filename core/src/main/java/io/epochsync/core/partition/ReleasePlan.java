@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * What the release of whole groups of held writes would do. Reviews show it, and releases carry it
@@ -62,8 +63,8 @@ public record ReleasePlan(
     Set<String> records = new TreeSet<>();
     Set<String> sourceKeys = new TreeSet<>();
     for (HeldMutation held : writes) {
-      records.addAll(held.operations().listRecords());
-      groups.getBasis(held).sources().forEach(source -> sourceKeys.add(source.key()));
+      records.addAll(listRecords(held));
+      groups.getBasis(held).listDependencies().forEach(source -> sourceKeys.add(source.key()));
     }
     image.loadKeys(sourceKeys);
     Planner planner = new Planner(image, new RecordDraft(image, records, hashes), hashes);
@@ -71,6 +72,15 @@ public record ReleasePlan(
     List<Step> steps = new ArrayList<>();
     writes.forEach(held -> steps.add(planner.planStep(held, groups.getBasis(held))));
     return new ReleasePlan(steps, records, current, planner.draft.encodeRecords());
+  }
+
+  /** Returns the records that {@code held} writes, or that it needs to be unchanged. */
+  static List<String> listRecords(HeldMutation held) {
+    Basis basis = held.basis();
+    return Stream.concat(
+            held.operations().listRecords().stream(),
+            basis == null ? Stream.empty() : basis.listUnwrittenRecords().stream())
+        .toList();
   }
 
   /** Checks one write after another, like a push. */
@@ -89,7 +99,8 @@ public record ReleasePlan(
 
     Step planStep(HeldMutation held, Basis basis) {
       HeldWrite write = held.write();
-      List<Basis.Source> sources = basis.sources().stream().map(this::resolveSource).toList();
+      List<Basis.Source> sources =
+          basis.listDependencies().stream().map(this::resolveSource).toList();
       List<String> dependsOn = listKeys(sources, source -> source.version() > image.getVersion());
       List<String> missing =
           listKeys(sources, source -> source.version() == Basis.Source.NOT_APPLIED);
@@ -110,7 +121,12 @@ public record ReleasePlan(
               basis.isStated() || write.author().isAdministrator()
                   ? SeenVersions.NO_AUTHOR
                   : authorHash);
-      List<ConflictFinder.Finding> conflicts = draft.findConflicts(held.operations(), seen);
+      List<ConflictFinder.Finding> conflicts =
+          Stream.of(
+                  held.operations(),
+                  ConflictFinder.createEmptyUpdates(basis.listUnwrittenRecords()))
+              .flatMap(checked -> draft.findConflicts(checked, seen).stream())
+              .toList();
       Operations operations =
           draft.applyOperations(held.operations(), authorHash, Math.max(1, write.heldAtMillis()));
       plannedVersions.put(write.key(), draft.getVersion());

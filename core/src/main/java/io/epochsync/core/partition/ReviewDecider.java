@@ -12,6 +12,7 @@ import io.epochsync.core.patient.HeldWrite;
 import io.epochsync.core.patient.KeyOutcome;
 import io.epochsync.core.patient.PatientCopy;
 import io.epochsync.core.patient.PatientImage;
+import io.epochsync.core.patient.SeenVersions;
 import io.epochsync.protocol.MutationResult;
 import io.epochsync.protocol.MutationResult.Conflict;
 import io.epochsync.protocol.MutationResult.Reason;
@@ -66,7 +67,8 @@ public final class ReviewDecider {
       review.keys().forEach(key -> decider.setOutcome(key, new WriteOutcome.NotHeld()));
     } else {
       switch (review.action()) {
-        case RELEASE, COPY -> decider.releaseGroups(review, partition.config.hashes());
+        case RELEASE, COPY, RELEASE_WITHOUT_CONFLICTS, COPY_WITHOUT_CONFLICTS ->
+            decider.releaseGroups(review, partition.config.hashes());
         case DISCARD -> decider.discardWrites(review.keys());
         case WITHDRAW -> decider.withdrawWrites(review.keys(), review.actor());
       }
@@ -77,7 +79,7 @@ public final class ReviewDecider {
         home.getAssignment().epoch(),
         decider.steps,
         decider.countRemainingWrites(true),
-        decider.listOutcomes(review.keys(), review.action() == Command.Review.Action.COPY));
+        decider.listOutcomes(review.keys(), review.action().isCopy()));
   }
 
   static String createCopyKey(String key) {
@@ -187,22 +189,21 @@ public final class ReviewDecider {
   }
 
   private void releaseGroups(Command.Review review, Hashes hashes) {
-    boolean isCopy = review.action() == Command.Review.Action.COPY;
+    boolean isCopy = review.action().isCopy();
     HeldGroups groups = new HeldGroups(image.getLedger());
     List<HeldMutation> writes = groups.listGroups(review.keys());
     List<ReleasePlan.Step> plan = ReleasePlan.create(image, groups, writes, hashes).steps();
     Set<String> keys = new HashSet<>(review.keys());
     List<String> missingKeys =
         plan.stream().map(ReleasePlan.Step::getKey).filter(key -> !keys.contains(key)).toList();
-    Long overwrittenVersion = review.overwrittenVersion();
     if (missingKeys.isEmpty()) {
-      addRefusals(plan, isCopy, overwrittenVersion);
+      addRefusals(plan, review);
     } else {
       setOutcome(review.keys().getFirst(), new WriteOutcome.Incomplete(missingKeys));
     }
     boolean isRefused =
         !outcomes.isEmpty()
-            || (overwrittenVersion != null && overwrittenVersion > image.getVersion())
+            || isReviewOutdated(review.reviewedVersion(), writes)
             || !keys.stream().allMatch(key -> isUndecided(key) || hasOutcome(key, isCopy, null));
     if (admitCall(review.callId(), writes, isRefused) && !plan.isEmpty()) {
       addReleases(plan.stream().map(step -> createRelease(step, review.actor())).toList());
@@ -217,16 +218,26 @@ public final class ReviewDecider {
     return new ReviewStep.Release(step.getKey(), author, step.operations(), step.isCopy());
   }
 
+  /**
+   * A purge leaves no version in the writes from which it removes operations, so for those any
+   * version after {@code reviewedVersion} counts as that purge.
+   */
+  private boolean isReviewOutdated(@Nullable Long reviewedVersion, List<HeldMutation> writes) {
+    if (reviewedVersion == null || reviewedVersion == image.getVersion()) {
+      return false;
+    }
+    return reviewedVersion > image.getVersion()
+        || writes.stream()
+            .map(held -> image.findOutcome(held.write().key(), keyHorizonMillis))
+            .anyMatch(outcome -> outcome != null && outcome.contentHash() == 0);
+  }
+
   /** Sets the outcomes of the keys that prevent the release. */
-  private void addRefusals(
-      List<ReleasePlan.Step> plan, boolean isCopy, @Nullable Long overwrittenVersion) {
+  private void addRefusals(List<ReleasePlan.Step> plan, Command.Review review) {
+    boolean isCopy = review.action().isCopy();
     boolean needsCopy = plan.stream().anyMatch(ReleasePlan.Step::isCopy);
     for (ReleasePlan.Step step : plan) {
-      List<Conflict> conflicts =
-          step.conflicts().stream()
-              .filter(finding -> !isOverwritten(finding, overwrittenVersion))
-              .map(ConflictFinder.Finding::conflict)
-              .toList();
+      List<Conflict> conflicts = listBlockingConflicts(step, review);
       if (needsCopy != isCopy && step.isCopy() == needsCopy) {
         setOutcome(
             step.getKey(),
@@ -240,10 +251,33 @@ public final class ReviewDecider {
     }
   }
 
+  /** Any other change of a record since the review is a conflict of the whole record. */
+  private List<Conflict> listBlockingConflicts(ReleasePlan.Step step, Command.Review review) {
+    List<Conflict> conflicts = new ArrayList<>();
+    Set<String> reportedRecords = new HashSet<>();
+    for (ConflictFinder.Finding finding : step.conflicts()) {
+      if (!isOverwritten(finding, review)) {
+        conflicts.add(finding.conflict());
+        reportedRecords.add(finding.conflict().record());
+      }
+    }
+    Long reviewedVersion = review.reviewedVersion();
+    for (String record : ReleasePlan.listRecords(step.held())) {
+      if (reviewedVersion != null
+          && reportedRecords.add(record)
+          && image.getRecord(record).getHistory().getRecordVersion(SeenVersions.NO_AUTHOR)
+              > reviewedVersion) {
+        conflicts.add(new Conflict(record, null));
+      }
+    }
+    return conflicts;
+  }
+
   /** A version above the patient's is that of an earlier write of the same release. */
-  private boolean isOverwritten(ConflictFinder.Finding finding, @Nullable Long overwrittenVersion) {
-    return overwrittenVersion != null
-        && (finding.version() <= overwrittenVersion || finding.version() > image.getVersion());
+  private boolean isOverwritten(ConflictFinder.Finding finding, Command.Review review) {
+    return review.overwritesConflicts()
+        && (finding.version() <= Objects.requireNonNull(review.reviewedVersion())
+            || finding.version() > image.getVersion());
   }
 
   private boolean isUndecided(String key) {

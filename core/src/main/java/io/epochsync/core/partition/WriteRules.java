@@ -6,6 +6,7 @@ import io.epochsync.core.migration.LegacyWriteRules;
 import io.epochsync.core.model.Author;
 import io.epochsync.core.model.Hashes;
 import io.epochsync.core.patient.Basis;
+import io.epochsync.core.patient.ConflictFinder;
 import io.epochsync.core.patient.HashedEntry;
 import io.epochsync.core.patient.HeldWrite;
 import io.epochsync.core.patient.IdempotencyKeys;
@@ -24,6 +25,7 @@ import io.epochsync.protocol.Operation;
 import io.epochsync.protocol.OperationScanner;
 import io.epochsync.protocol.Operations;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +40,7 @@ public final class WriteRules {
   private static final long LOST_VERSION = -1;
 
   private final Hashes hashes;
+  private long scanCost;
 
   WriteRules(Hashes hashes) {
     this.hashes = hashes;
@@ -60,8 +63,9 @@ public final class WriteRules {
     Set<String> purgedRecords = view.getCopy().findPurgedRecords(mutation.operations());
     Operations operations = mutation.operations().excludeRecords(purgedRecords);
     KeyOutcome previous = view.findOutcome(mutation.key(), hashed.keyHash(), hashed.keyMillis());
-    // After a restore, the purge of a discarded write can precede its replay.
-    if ((previous == null ? mutation.needsReview() : previous.refusal() != null)
+    // After a restore, the purge of a discarded write can precede any repeat of it. The redacted
+    // operations of that repeat are deletes, which must be neither applied nor held.
+    if ((previous == null || previous.refusal() != null)
         && view.getCopy().getPurgedRecords().contains(HeldWrite.createPurgeId(mutation.key()))) {
       return refuseMutation(view, Reason.WRITE_PURGED, null);
     }
@@ -85,6 +89,7 @@ public final class WriteRules {
             mutation.after() != null,
             hasLostBase(view, mutation),
             Basis.Policies.of(mutation.policies(), hashes));
+    List<String> unwrittenRecords = listUnwrittenRecords(mutation);
     Reason reason;
     if (view.mayHaveExpired(hashed.keyMillis(), writer.authorHash())) {
       reason = Reason.KEY_EXPIRED;
@@ -101,17 +106,62 @@ public final class WriteRules {
     } else if (mutation.needsReview()) {
       reason = Reason.UNCONFIRMED_REPLAY;
     } else {
+      SeenVersions seen = describeSeen(writer, mutation, basis);
       MutationCheck check =
           MutationCheck.checkPatient(
-              mutation, hashed.operations(), view, describeSeen(writer, mutation, basis), hashes);
+              mutation,
+              hashed.operations(),
+              view,
+              seen,
+              hashes,
+              image -> findConflicts(image, mutation.operations(), seen));
       reason = check.findHoldReason(mutation);
+      if (reason == null && hasUnseenChange(view, mutation, unwrittenRecords, seen)) {
+        reason = Reason.CONFLICT;
+      }
       if (reason == null) {
         return applyWithinLimits(view, operations, check);
       }
     }
-    return exceedsHeldLimit(view, operations.getByteCount() + basis.estimateBytes())
+    Basis heldBasis = basis.addUnwrittenRecords(unwrittenRecords);
+    return exceedsHeldLimit(view, operations.getByteCount() + heldBasis.estimateBytes())
         ? refuseMutation(view, Reason.HELD_WRITE_QUOTA, null)
-        : new Decision.HoldWithBasis(view.getEntryCount(), reason, basis);
+        : new Decision.HoldWithBasis(view.getEntryCount(), reason, heldBasis);
+  }
+
+  /** Returns the sum of {@link ConflictFinder#getScanCost} over all decisions so far. */
+  long getScanCost() {
+    return scanCost;
+  }
+
+  private ConflictFinder findConflicts(
+      PatientImage image, Operations operations, SeenVersions seen) {
+    ConflictFinder finder = new ConflictFinder(image, operations, seen, hashes);
+    scanCost += finder.getScanCost();
+    return finder;
+  }
+
+  /** Returns the whole records of {@code mutation} that none of its operations names. */
+  private static List<String> listUnwrittenRecords(Mutation mutation) {
+    List<String> wholeRecords = mutation.policies().wholeRecords();
+    if (wholeRecords.isEmpty()) {
+      return List.of();
+    }
+    Set<String> namedRecords = new HashSet<>(mutation.operations().listRecords());
+    return wholeRecords.stream().filter(namedRecords::add).toList();
+  }
+
+  private boolean hasUnseenChange(
+      WriteView view, Mutation mutation, List<String> unwrittenRecords, SeenVersions seen) {
+    if (unwrittenRecords.isEmpty()
+        || !mutation.holdOnConflict()
+        || mutation.baseVersion() == Mutation.NO_BASE_VERSION) {
+      return false;
+    }
+    PatientImage image = view.getImage();
+    image.loadRecords(unwrittenRecords);
+    return findConflicts(image, ConflictFinder.createEmptyUpdates(unwrittenRecords), seen)
+        .hasFindings();
   }
 
   /** Returns whether {@code mutation} depends on the held writes of its device to its records. */

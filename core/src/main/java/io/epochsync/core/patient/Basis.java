@@ -6,6 +6,7 @@ import io.epochsync.protocol.ConflictPolicies;
 import io.epochsync.protocol.Dependency;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * What a write was built on, besides its base version.
@@ -28,6 +29,9 @@ public record Basis(List<Source> sources, boolean isStated, boolean isLost, Poli
   public record Source(String key, long version, List<Long> suppliedHashes) {
     public static final long NOT_APPLIED = 0;
 
+    /** Marks an element that is no write. Its {@code key} is the ID of an unwritten record. */
+    private static final long UNWRITTEN_RECORD = -1;
+
     public static Source of(Dependency dependency, long version, Hashes hashes) {
       return new Source(
           dependency.key(),
@@ -47,6 +51,32 @@ public record Basis(List<Source> sources, boolean isStated, boolean isLost, Poli
               hashNames(policies.overwriteFields(), List.of(), hashes),
               hashNames(List.of(), policies.wholeRecords(), hashes));
     }
+  }
+
+  /** Returns this basis with {@code records}, which conflict as a whole but have no operation. */
+  public Basis addUnwrittenRecords(List<String> records) {
+    return new Basis(
+        Stream.concat(
+                sources.stream(),
+                records.stream()
+                    .map(record -> new Source(record, Source.UNWRITTEN_RECORD, List.of())))
+            .toList(),
+        isStated,
+        isLost,
+        policies);
+  }
+
+  /** Returns the records of {@link #addUnwrittenRecords}. */
+  public List<String> listUnwrittenRecords() {
+    return sources.stream()
+        .filter(source -> source.version == Source.UNWRITTEN_RECORD)
+        .map(Source::key)
+        .toList();
+  }
+
+  /** Returns the {@code sources} that are writes. */
+  public List<Source> listDependencies() {
+    return sources.stream().filter(source -> source.version != Source.UNWRITTEN_RECORD).toList();
   }
 
   public boolean hasUnappliedSource() {

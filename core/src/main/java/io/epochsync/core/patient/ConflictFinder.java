@@ -7,18 +7,23 @@ import io.epochsync.protocol.OperationScanner;
 import io.epochsync.protocol.Operations;
 import io.epochsync.protocol.RecordContent;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds what the operations of one write would replace although their author has not seen it: a
  * field with another value, or the deletion of a record. Not thread-safe.
  */
 public final class ConflictFinder {
+  /** Copying this many bytes takes about as long as checking one field. */
+  private static final int BYTES_PER_SCAN_COST = 256;
+
   private final Function<String, RecordState> records;
   private final long unstampedVersionBound;
   private final Hashes hashes;
@@ -27,13 +32,22 @@ public final class ConflictFinder {
   private final Set<Long> unseenDeletions = new HashSet<>();
   private final BitSet fieldBits = new BitSet();
   private final BitSet operationBits = new BitSet();
+  private final Map<Long, UnseenFields> unseenFieldsByRecord = new HashMap<>();
   private int fieldCount;
+  private long scanCost;
 
   /**
    * An unseen change, made at {@code version}. Without a field, it is a record's deletion, or the
    * removal of a field from a record that conflicts as a whole.
    */
   public record Finding(MutationResult.Conflict conflict, long version) {}
+
+  /**
+   * The fields of one record that have an unseen change.
+   *
+   * @param unreported by field hash, those that every operation so far has named
+   */
+  private record UnseenFields(Set<Long> fieldHashes, Map<Long, Finding> unreported) {}
 
   /** Checks {@code operations} against {@code image}. It can miss. */
   public ConflictFinder(
@@ -55,6 +69,20 @@ public final class ConflictFinder {
     for (OperationScanner scanner = operations.scan(); scanner.nextOperation(); operationIndex++) {
       checkOperation(operations, scanner, operationIndex);
     }
+  }
+
+  /** Returns the operations whose check finds every unseen change of the whole {@code records}. */
+  public static Operations createEmptyUpdates(List<String> records) {
+    return Operations.encode(records.stream().map(record -> Operation.update(record)).toList());
+  }
+
+  public boolean hasFindings() {
+    return !versionsByConflict.isEmpty();
+  }
+
+  /** Returns the work for fields that the operations do not name, in units of one small field. */
+  public long getScanCost() {
+    return scanCost;
   }
 
   /** Returns the {@link ConflictBits} of the live records. */
@@ -87,45 +115,76 @@ public final class ConflictFinder {
     for (; scanner.nextField(); fieldCount++) {
       long fieldHash = HashedOperations.hashField(hashes, recordHash, operations, scanner);
       checkedFields.add(fieldHash);
-      if (content != null
-          && !content.hasValue(scanner)
-          && checkField(
-              scanner, recordHash, fieldHash, history, content.getFieldBytes(scanner) > 0)) {
-        fieldBits.set(fieldCount);
+      if (content != null && !content.hasValue(scanner)) {
+        Finding finding =
+            checkField(scanner, recordHash, fieldHash, history, content.getFieldBytes(scanner) > 0);
+        if (finding != null) {
+          addFinding(finding);
+          fieldBits.set(fieldCount);
+        }
       }
     }
     if (content != null && (isDelete || seen.isWholeRecord(recordHash))) {
-      Operations current = RecordContent.encodeCreations(List.of(content));
-      OperationScanner fields = current.scan();
-      for (fields.nextOperation(); fields.nextField(); ) {
-        long fieldHash = HashedOperations.hashField(hashes, recordHash, current, fields);
-        if (checkedFields.add(fieldHash)
-            && checkField(fields, recordHash, fieldHash, history, true)) {
-          operationBits.set(operationIndex);
-        }
-      }
-      if (seen.isWholeRecord(recordHash)) {
-        checkRemovedFields(record.id, recordHash, history, checkedFields, operationIndex);
+      checkUnnamedFields(
+          unseenFieldsByRecord.computeIfAbsent(
+              recordHash, _ -> findUnseenFields(content, recordHash, history)),
+          checkedFields,
+          operationIndex);
+    }
+  }
+
+  /** Apart from reporting each field once, it takes time in proportion to {@code namedFields}. */
+  private void checkUnnamedFields(UnseenFields unseen, Set<Long> namedFields, int operationIndex) {
+    if (unseen.fieldHashes.size() > namedFields.size()
+        || !namedFields.containsAll(unseen.fieldHashes)) {
+      operationBits.set(operationIndex);
+    }
+    for (var entries = unseen.unreported.entrySet().iterator(); entries.hasNext(); ) {
+      Map.Entry<Long, Finding> entry = entries.next();
+      if (!namedFields.contains(entry.getKey())) {
+        addFinding(entry.getValue());
+        entries.remove();
       }
     }
   }
 
-  /** Only the hash of a removed field's name is stored, so the conflict names its record. */
-  private void checkRemovedFields(
-      String record,
-      long recordHash,
-      RecordHistory history,
-      Set<Long> checkedFields,
-      int operationIndex) {
+  private UnseenFields findUnseenFields(
+      RecordContent content, long recordHash, RecordHistory history) {
+    // Only the hash of a removed field's name is stored, so its conflict names the record.
+    MutationResult.Conflict removal = new MutationResult.Conflict(content.getRecord(), null);
+    Map<Long, Finding> removed = new LinkedHashMap<>();
+    scanCost += history.getFieldStampCount();
     history.visitFieldStamps(
         (fieldHash, stamp, _) -> {
           long version = stamp.getForeignVersion(seen.getOwnHash());
-          if (!checkedFields.contains(fieldHash)
-              && version > Math.max(0, seen.getFieldVersion(recordHash, fieldHash))) {
-            operationBits.set(operationIndex);
-            versionsByConflict.merge(new MutationResult.Conflict(record, null), version, Math::max);
+          if (version > Math.max(0, seen.getFieldVersion(recordHash, fieldHash))) {
+            removed.put(fieldHash, new Finding(removal, version));
           }
         });
+    Map<Long, Finding> findings = new LinkedHashMap<>();
+    if (!removed.isEmpty()
+        || history.getDefaultStamp().getForeignVersion(seen.getOwnHash())
+            > seen.getLowestVersion()) {
+      scanCost += content.getByteCount() / BYTES_PER_SCAN_COST;
+      Operations current = RecordContent.encodeCreations(List.of(content));
+      OperationScanner fields = current.scan();
+      for (fields.nextOperation(); fields.nextField(); scanCost++) {
+        long fieldHash = HashedOperations.hashField(hashes, recordHash, current, fields);
+        removed.remove(fieldHash);
+        Finding finding = checkField(fields, recordHash, fieldHash, history, true);
+        if (finding != null) {
+          findings.put(fieldHash, finding);
+        }
+      }
+    }
+    if (seen.isWholeRecord(recordHash)) {
+      findings.putAll(removed);
+    }
+    return new UnseenFields(new HashSet<>(findings.keySet()), findings);
+  }
+
+  private void addFinding(Finding finding) {
+    versionsByConflict.merge(finding.conflict, finding.version, Math::max);
   }
 
   /** A record's last deletion counts also after another writer has created the record again. */
@@ -154,8 +213,8 @@ public final class ConflictFinder {
     versionsByConflict.merge(new MutationResult.Conflict(record.id, null), version, Math::max);
   }
 
-  /** Returns whether the field at {@code scanner} has an unseen change, and notes that. */
-  private boolean checkField(
+  /** Returns the unseen change of the field at {@code scanner}, or null. */
+  private @Nullable Finding checkField(
       OperationScanner scanner,
       long recordHash,
       long fieldHash,
@@ -165,10 +224,9 @@ public final class ConflictFinder {
     long version = stamp.getForeignVersion(seen.getOwnHash());
     boolean isImported = isSet && stamp.version() == 0;
     if (version <= seen.getFieldVersion(recordHash, fieldHash) || (version == 0 && !isImported)) {
-      return false;
+      return null;
     }
-    versionsByConflict.put(
+    return new Finding(
         new MutationResult.Conflict(scanner.getRecord(), scanner.getFieldName()), version);
-    return true;
   }
 }

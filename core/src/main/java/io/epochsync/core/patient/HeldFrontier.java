@@ -33,7 +33,7 @@ final class HeldFrontier {
       // Only stated dependencies can form a cycle, which would leave no write in the frontier.
       if (basis != null && !basis.isStated()) {
         for (Set<String> keys : listKeySets(held)) {
-          basis.sources().forEach(source -> keys.remove(source.key()));
+          basis.listDependencies().forEach(source -> keys.remove(source.key()));
         }
       }
     }

@@ -83,6 +83,28 @@ class ConflictPolicyTest extends PatientFixture {
         .isEqualTo(createApplied(4));
   }
 
+  @Test
+  void wholeRecordWithoutAnOperationConflictsAlsoInTheReview() {
+    writeAtVersion("colleague", OTHER_DEVICE, 1, updateChart("drug", 1));
+
+    assertThat(writeWithPolicies("a", 1, WHOLE_CHART, List.of(), Operation.create("dose")).reason())
+        .isEqualTo(Reason.CONFLICT);
+    assertThat(listConflicts("a")).containsExactly(new Conflict("chart", "drug"));
+    assertThat(findReview("a").plan().records()).containsExactly("chart", "dose");
+    assertThat(findReview("a").plan().steps().getFirst().isCopy()).isFalse();
+    assertThat(writeWithPolicies("b", 2, WHOLE_CHART, List.of(), Operation.create("dose")))
+        .isEqualTo(createApplied(3));
+  }
+
+  @Test
+  void deletionOfAWholeRecordWithoutAnOperationConflicts() {
+    writeAtVersion("colleague", OTHER_DEVICE, 1, Operation.delete("chart"));
+
+    assertThat(writeWithPolicies("a", 1, WHOLE_CHART, List.of(), Operation.create("dose")).reason())
+        .isEqualTo(Reason.CONFLICT);
+    assertThat(listConflicts("a")).containsExactly(new Conflict("chart", null));
+  }
+
   private MutationResult writeWithPolicies(
       String key,
       long baseVersion,

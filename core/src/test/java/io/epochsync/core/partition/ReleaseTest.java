@@ -209,12 +209,73 @@ final class ReleaseTest extends PatientFixture {
     holdOperations("a", updateChart("dose", 100));
     writeOperations("b", updateChart("dose", 10));
     writeOperations("c", updateChart("dose", 20));
-    writeOperations("d", updateChart("bed", 4));
+    writeOperations("d", Operation.create("visit"));
 
     assertThat(releaseWrites(2L, "a")).containsExactly(new WriteOutcome.Conflicting(4, DOSE));
     assertThat(releaseWrites(5L, "a")).containsExactly(new WriteOutcome.Conflicting(4, List.of()));
     assertThat(releaseWrites(3L, "a")).containsExactly(createReleased(5));
     assertThat(readRecords().get("chart")).containsEntry("dose", "100");
+  }
+
+  @Test
+  void changeOfAnotherFieldAfterTheReviewPreventsTheRelease() {
+    holdOperations("a", updateChart("dose", 5));
+    writeOperations("b", updateChart("drug", 2));
+    writeOperations("c", Operation.create("visit"));
+    var refusal = new WriteOutcome.Conflicting(3, List.of(new Conflict("chart", null)));
+
+    assertThat(releaseWrites(1L, "a")).containsExactly(refusal);
+    assertThat(decideWrites(Action.RELEASE_WITHOUT_CONFLICTS, 1L, "a")).containsExactly(refusal);
+    assertThat(decideWrites(Action.RELEASE_WITHOUT_CONFLICTS, 2L, "a"))
+        .containsExactly(createReleased(4));
+  }
+
+  @Test
+  void reviewedVersionAloneOverwritesNothing() {
+    holdOperations("a", updateChart("dose", 100));
+    writeOperations("b", updateChart("dose", 10));
+
+    assertThat(decideWrites(Action.RELEASE_WITHOUT_CONFLICTS, 2L, "a"))
+        .containsExactly(new WriteOutcome.Conflicting(2, DOSE));
+  }
+
+  @Test
+  void changeAfterTheReviewPreventsACopy() {
+    writeAfter("a", 1, List.of(dependOn("unknown")), updateChart("dose", 5));
+    writeOperations("b", updateChart("drug", 2));
+
+    assertThat(decideWrites(Action.COPY_WITHOUT_CONFLICTS, 1L, "a"))
+        .containsExactly(new WriteOutcome.Conflicting(2, List.of(new Conflict("chart", null))));
+    assertThat(decideWrites(Action.COPY_WITHOUT_CONFLICTS, 2L, "a"))
+        .containsExactly(createReleased(3));
+  }
+
+  @Test
+  void overwriteIsRefusedIfTheRecordWasCreatedAgainAfterTheReview() {
+    writeOperations("delete", Operation.delete("chart"));
+    writeAfter("a", 1, List.of(), updateChart("dose", 500));
+    writeAfter("again", 2, List.of(), Operation.create("chart", Field.of("drug", "2")));
+
+    assertThat(releaseWrites(2L, "a"))
+        .containsExactly(new WriteOutcome.Conflicting(3, List.of(new Conflict("chart", null))));
+  }
+
+  @Test
+  void purgeOfAPartOfTheWriteAfterTheReviewPreventsTheRelease() {
+    holdOperations("a", updateChart("dose", 5), Operation.create("order"));
+    cluster.purgePatient("p1", "order");
+
+    assertThat(releaseWrites(1L, "a")).containsExactly(new WriteOutcome.Conflicting(2, List.of()));
+    assertThat(releaseWrites(2L, "a")).containsExactly(createReleased(3));
+  }
+
+  @Test
+  void repeatOfAnUnknownPurgedWriteIsNotAppliedAsADelete() {
+    cluster.purgePatient("p1", HeldWrite.createPurgeId("lost"));
+
+    assertThat(writeOperations("lost", updateChart("pulse", 70)).reason())
+        .isEqualTo(Reason.WRITE_PURGED);
+    assertThat(readRecords()).isEqualTo(Map.of("chart", Map.of("pulse", "60")));
   }
 
   @Test
@@ -315,16 +376,13 @@ final class ReleaseTest extends PatientFixture {
   }
 
   private List<WriteOutcome> releaseWrites(Long overwrittenVersion, String... keys) {
+    return decideWrites(Action.RELEASE, overwrittenVersion, keys);
+  }
+
+  private List<WriteOutcome> decideWrites(Action action, Long reviewedVersion, String... keys) {
     return commitDecision(
         team ->
             new Command.Review(
-                team,
-                "p1",
-                Action.RELEASE,
-                List.of(keys),
-                overwrittenVersion,
-                "admin",
-                null,
-                ++lastCallId));
+                team, "p1", action, List.of(keys), reviewedVersion, "admin", null, ++lastCallId));
   }
 }

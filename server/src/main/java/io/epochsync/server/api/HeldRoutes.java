@@ -165,10 +165,12 @@ final class HeldRoutes {
   private CompletableFuture<Response> releaseWrites(
       Request request, boolean hasKey, boolean isCopy) {
     Selection selection = parseSelection(request, hasKey, "onConflict", "version", "history");
+    boolean overwritesConflicts = parseOnConflict(selection.body);
     Release release =
         new Release(
             selection.keys,
-            findOverwrittenVersion(selection.body),
+            findReviewedVersion(selection.body, overwritesConflicts),
+            overwritesConflicts,
             selection.body.findString("history"),
             isCopy);
     return service
@@ -226,17 +228,23 @@ final class HeldRoutes {
                 keys, results.stream().map(result -> new WriteStatus(result, List.of())).toList()));
   }
 
-  private static @Nullable Long findOverwrittenVersion(Parameters body) {
+  private static @Nullable Long findReviewedVersion(Parameters body, boolean isRequired) {
+    return isRequired || body.hasMember("version")
+        ? body.getInteger("version", 0, Long.MAX_VALUE)
+        : null;
+  }
+
+  /** Returns whether {@code body} asks to overwrite conflicts. */
+  private static boolean parseOnConflict(Parameters body) {
     if (!body.hasMember("onConflict")) {
-      body.findInteger("version", 0, Long.MAX_VALUE);
-      return null;
+      return false;
     }
     if (!body.getString("onConflict").equals("overwrite")) {
       throw new ApiException(
           ErrorCode.INVALID_REQUEST,
           "onConflict must be overwrite; a write is released whole, or discarded");
     }
-    return body.getInteger("version", 0, Long.MAX_VALUE);
+    return true;
   }
 
   private static Response createRefusal(Supplier<byte[]> body) {

@@ -175,11 +175,11 @@ public final class HeldDocuments {
 
   private static String formatDetail(ReleaseResult.Conflicting refusal) {
     if (refusal.conflicts().isEmpty()) {
-      return "an earlier attempt of this call was refused, or version is above the patient's version, "
+      return "review the group again: an earlier attempt of this call was refused, a purge has changed a write, or version is above the patient's version, "
           + refusal.version();
     }
     KeyConflict first = refusal.conflicts().getFirst();
-    return "held write %s conflicts with a later change to record %s; review it, then discard it or overwrite the current values at version %s"
+    return "held write %s conflicts with a later change to record %s; review it at version %s, then discard, release or overwrite"
         .formatted(first.key(), first.conflict().record(), refusal.version());
   }
 }

@@ -221,8 +221,8 @@ export class Review {
   }
 
   /**
-   * Calls `sendDecision` unless `review` is outdated. The server refuses new conflicts and a release
-   * of a part of a group, but neither a discard of a part nor a changed field without a conflict.
+   * Calls `sendDecision` unless `review` is outdated. The server refuses an outdated release, but
+   * not a discard of a part of a group.
    *
    * @param {HeldReview} review
    * @param {() => Promise<Step>} sendDecision

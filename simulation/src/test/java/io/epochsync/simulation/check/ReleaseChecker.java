@@ -6,6 +6,7 @@ import io.epochsync.core.command.WriteOutcome;
 import io.epochsync.core.model.Author;
 import io.epochsync.protocol.MutationResult;
 import io.epochsync.protocol.MutationResult.Conflict;
+import io.epochsync.protocol.Operation;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -102,7 +103,7 @@ final class ReleaseChecker {
     }
     List<String> heldKeys = release.keys().stream().filter(writes::isHeld).toList();
     hasCause |=
-        release.action() == Command.Review.Action.COPY
+        release.action().isCopy()
             ? heldKeys.stream().noneMatch(writes::needsCopy)
             : heldKeys.stream().anyMatch(this::mayNeedCopy);
     // The model does not know which operations a running purge has already erased.
@@ -117,10 +118,14 @@ final class ReleaseChecker {
             "I13: a refusal has the wrong conflicts");
         checkers
             .statistics()
-            .countEvent(
-                release.overwrittenVersion() == null ? "refused releases" : "refused overwrites");
+            .countEvent(release.overwritesConflicts() ? "refused overwrites" : "refused releases");
       }
     }
+    hasCause |=
+        release.reviewedVersion() != null
+            && heldKeys.stream()
+                .flatMap(key -> writes.getTrace(key).mutation.operations().listRecords().stream())
+                .anyMatch(checkers.access().getPurgedRecords(release.patient())::contains);
     require(hasCause, "I6: a release is refused without cause");
   }
 
@@ -135,9 +140,7 @@ final class ReleaseChecker {
     checkers
         .statistics()
         .countEvent(
-            release.overwrittenVersion() == null
-                ? "releases without conflicts"
-                : "overwriting releases");
+            release.overwritesConflicts() ? "overwriting releases" : "releases without conflicts");
   }
 
   private void recordApplication(long version, WriteTrace write) {
@@ -150,9 +153,7 @@ final class ReleaseChecker {
       writes.recordApplication(write, write.committedOperations, version);
       return;
     }
-    require(
-        release.action() == Command.Review.Action.COPY && needsCopy,
-        "I6: a write is copied without cause");
+    require(release.action().isCopy() && needsCopy, "I6: a write is copied without cause");
     checkers
         .statistics()
         .countEvent(
@@ -199,12 +200,20 @@ final class ReleaseChecker {
   /** Advances the model by {@code write}. */
   private Set<Conflict> findBlockingConflicts(WriteTrace write) {
     Map<Conflict, Long> conflicts = model.applyWrite(write, write.committedOperations);
-    Long overwrittenVersion = release.overwrittenVersion();
-    if (overwrittenVersion != null) {
+    Long reviewedVersion = release.reviewedVersion();
+    if (release.overwritesConflicts()) {
       conflicts
           .values()
           .removeIf(
-              version -> version <= overwrittenVersion || version > ReleaseModel.PLANNED_VERSION);
+              version -> version <= reviewedVersion || version > ReleaseModel.PLANNED_VERSION);
+    }
+    for (Operation operation : write.committedOperations) {
+      String record = operation.record();
+      if (reviewedVersion != null
+          && conflicts.keySet().stream().noneMatch(conflict -> conflict.record().equals(record))
+          && model.hasRevisionAfter(record, reviewedVersion)) {
+        conflicts.put(new Conflict(record, null), reviewedVersion);
+      }
     }
     return conflicts.keySet();
   }

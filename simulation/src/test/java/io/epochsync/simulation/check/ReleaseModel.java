@@ -50,6 +50,12 @@ final class ReleaseModel {
     return conflicts;
   }
 
+  /** Returns whether a write before the release has changed {@code record} after {@code base}. */
+  boolean hasRevisionAfter(String record, long base) {
+    return history.getRecord(record, version).revisions().stream()
+        .anyMatch(revision -> revision.version() > base);
+  }
+
   private long findVersion(WriteTrace write, String key) {
     if (!write.unappliedDependencies.contains(key)) {
       return writes.getTrace(key).version;

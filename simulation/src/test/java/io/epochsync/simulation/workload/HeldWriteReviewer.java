@@ -94,12 +94,12 @@ final class HeldWriteReviewer {
   }
 
   private CompletableFuture<?> releaseWrites(String patient, List<String> keys, boolean isCopy) {
-    Long overwrittenVersion =
+    Long reviewedVersion =
         choices.drawBoolean(0.5)
             ? Long.valueOf(
                 Math.max(0, writes.getLastWriteVersion(patient) + 1 - choices.drawLogUniform(1, 4)))
             : null;
-    Release release = new Release(keys, overwrittenVersion, null, isCopy);
+    Release release = new Release(keys, reviewedVersion, reviewedVersion != null, null, isCopy);
     long requestTime = cluster.getScheduler().getTimeMicros();
     return administrator.repeatChange(
         release + " of " + patient,

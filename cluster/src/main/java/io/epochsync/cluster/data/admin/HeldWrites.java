@@ -146,7 +146,7 @@ public final class HeldWrites implements HeldWriteService {
     return ApiCalls.runOnLoop(
         loop,
         () ->
-            (release.overwrittenVersion() == null
+            (release.reviewedVersion() == null
                     ? CompletableFuture.allOf()
                     : ReviewHistory.requireConfirmation(view, router, release.history()))
                 .thenCompose(_ -> requireAccess(patient, release.keys().getFirst(), reviewer))
@@ -228,7 +228,6 @@ public final class HeldWrites implements HeldWriteService {
   private CompletableFuture<List<WriteOutcome>> commitRelease(
       AdminCall call, String patient, Release release, @Nullable List<String> reviewerTeams) {
     long callId = hashes.hashPair(call.createId(hashes, loop), call.fingerprint());
-    Action action = release.isCopy() ? Action.COPY : Action.RELEASE;
     return executeAtHome(
         call,
         patient,
@@ -236,9 +235,9 @@ public final class HeldWrites implements HeldWriteService {
             new Command.Review(
                 home,
                 patient,
-                action,
+                release.toAction(),
                 release.keys(),
-                release.overwrittenVersion(),
+                release.reviewedVersion(),
                 call.actor(),
                 reviewerTeams,
                 callId));

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The position of a partition's log at which a review was read. A restore gives the review's
- * version numbers out again, so an overwrite needs that position to have survived.
+ * version numbers out again, so a release that names one needs that position to have survived.
  */
 public final class ReviewHistory {
   public static final PartitionCall<Timeline.Position, Answer> CONFIRM =
@@ -46,7 +46,7 @@ public final class ReviewHistory {
           : CompletableFuture.failedFuture(
               new ApiException(
                   ErrorCode.INVALID_REQUEST,
-                  "the cluster has been restored, so onConflict needs the history of the review"));
+                  "the cluster has been restored, so version needs the history of the review"));
     }
     Matcher matcher = TEXT.matcher(history);
     if (!matcher.matches()) {

@@ -31,6 +31,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +46,9 @@ public final class StatusJob {
           Answer.class,
           (replica, query) ->
               replica.getGroup().confirmLeadership().thenCompose(_ -> readAtHome(replica, query)));
+
+  /** The results of one call list at most this many purged records that it has not named. */
+  private static final int MAX_UNNAMED_RECORDS = 20_000;
 
   private static final WriteStatus UNKNOWN = new WriteStatus(null, List.of());
   private static final WriteStatus PATIENT_PURGED =
@@ -63,7 +67,8 @@ public final class StatusJob {
   private final List<WriteStatus> statuses;
   private final long deadlineMillis;
 
-  record Query(String home, String patient, List<WriteQuery> writes) {}
+  /** A write that names no purged record gets at most {@code maxPurgedCount} record IDs. */
+  record Query(String home, String patient, List<WriteQuery> writes, int maxPurgedCount) {}
 
   /** {@code statuses} is empty if the home is moving. */
   record Answer(List<WriteStatus> statuses) {}
@@ -134,7 +139,8 @@ public final class StatusJob {
         .callHomeLeader(
             patient,
             READ,
-            home -> new Query(home, patient, queried),
+            home ->
+                new Query(home, patient, queried, Math.max(1, MAX_UNNAMED_RECORDS / writes.size())),
             answer -> !answer.statuses.isEmpty())
         .thenApply(Answer::statuses)
         .exceptionally(_ -> List.of())
@@ -159,7 +165,7 @@ public final class StatusJob {
       return CompletableFuture.completedFuture(MOVING);
     }
     ContentSnapshot snapshot = copy.createSnapshot();
-    Function<PatientImage, Answer> reader = createReader(copy, query.writes);
+    Function<PatientImage, Answer> reader = createReader(copy, query);
     return awaitMirrors(replica, copy)
         .thenCompose(
             _ ->
@@ -184,15 +190,23 @@ public final class StatusJob {
   }
 
   /** Returns a function that a worker can run, because it no longer uses {@code copy}. */
-  private static Function<PatientImage, Answer> createReader(
-      PatientCopy copy, List<WriteQuery> writes) {
+  private static Function<PatientImage, Answer> createReader(PatientCopy copy, Query query) {
+    List<WriteQuery> writes = query.writes;
     long keyHorizonMillis = copy.getKeyHorizonMillis();
-    Set<String> purgedIds = Set.copyOf(copy.getPurgedRecords());
-    // A held write that record purges have emptied must not read as a purge of the patient.
+    Set<String> purgedKeys =
+        writes.stream()
+            .map(WriteQuery::key)
+            .filter(key -> copy.getPurgedRecords().contains(HeldWrite.createPurgeId(key)))
+            .collect(Collectors.toSet());
+    // A held write that record purges have emptied must not read as a purge of the patient. Its own
+    // record IDs are erased, so the patient's stand for them.
     WriteStatus emptied =
         new WriteStatus(
             PATIENT_PURGED.result(),
-            copy.getPurgedRecords().stream().filter(Identifiers::isValid).toList());
+            copy.getPurgedRecords().stream()
+                .filter(Identifiers::isValid)
+                .limit(query.maxPurgedCount)
+                .toList());
 
     long version = copy.getVersion();
     // A checkpoint can add later purges, or later writes that the mirrors still lack.
@@ -203,7 +217,7 @@ public final class StatusJob {
                 writes.stream()
                     .map(
                         write ->
-                            purgedIds.contains(HeldWrite.createPurgeId(write.key()))
+                            purgedKeys.contains(write.key())
                                 ? WRITE_PURGED
                                 : WriteStatus.read(
                                     image, keyHorizonMillis, write.key(), write.records()))
