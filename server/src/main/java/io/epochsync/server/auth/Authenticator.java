@@ -6,6 +6,7 @@ import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSVerifier;
 import com.nimbusds.jose.crypto.MACVerifier;
+import com.nimbusds.jose.util.JSONObjectUtils;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
 import io.epochsync.cluster.api.Caller;
@@ -19,6 +20,7 @@ import java.time.Instant;
 import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
@@ -117,7 +119,7 @@ public final class Authenticator implements AutoCloseable {
       if (token.getHeader().getCriticalParams() != null || !keys.verifySignature(token)) {
         throw createRefusal("the token's signature or algorithm is not valid");
       }
-      return readClaims(token.getJWTClaimsSet(), keySetVersion);
+      return readClaims(token, keySetVersion);
     } catch (ApiException error) {
       throw error;
     } catch (ParseException | JOSEException | RuntimeException error) {
@@ -126,7 +128,9 @@ public final class Authenticator implements AutoCloseable {
     }
   }
 
-  private Principal readClaims(JWTClaimsSet claims, long keySetVersion) throws ParseException {
+  private Principal readClaims(SignedJWT token, long keySetVersion) throws ParseException {
+    JWTClaimsSet claims = token.getJWTClaimsSet();
+    Map<String, Object> payload = token.getPayload().toJSONObject();
 
     if (config.issuer() != null && !config.issuer().equals(claims.getIssuer())) {
       throw createRefusal("the token's iss must be " + config.issuer());
@@ -135,7 +139,7 @@ public final class Authenticator implements AutoCloseable {
       throw createRefusal("the token has no exp");
     }
     if (claims.getNotBeforeTime() != null
-        && claims.getNotBeforeTime().toInstant().isAfter(Instant.now().plus(MAX_CLOCK_SKEW))) {
+        && readTimeMillis(payload, "nbf") > Instant.now().plus(MAX_CLOCK_SKEW).toEpochMilli()) {
       throw createRefusal("the token's nbf is in the future");
     }
     String user = readIdentity(claims, config.userClaim());
@@ -154,12 +158,15 @@ public final class Authenticator implements AutoCloseable {
     }
     Caller caller =
         new Caller(
-            user,
-            device,
-            permissions.contains(Permission.WRITE),
-            claims.getExpirationTime().toInstant().toEpochMilli());
+            user, device, permissions.contains(Permission.WRITE), readTimeMillis(payload, "exp"));
     return new Principal(
         caller, Collections.unmodifiableSet(permissions), List.copyOf(reviewTeams), keySetVersion);
+  }
+
+  /** Saturates, unlike {@link JWTClaimsSet}, whose conversion to milliseconds overflows. */
+  private static long readTimeMillis(Map<String, Object> payload, String name)
+      throws ParseException {
+    return Math.max(0, (long) (JSONObjectUtils.getDouble(payload, name) * 1000));
   }
 
   /** Returns the device, or the empty string for an administrator's token. */

@@ -2,7 +2,8 @@ package io.epochsync.server.auth;
 
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.jwk.JWK;
-import com.nimbusds.jose.jwk.JWKSet;
+import com.nimbusds.jose.util.DefaultResourceRetriever;
+import com.nimbusds.jose.util.JSONObjectUtils;
 import com.nimbusds.jwt.SignedJWT;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ErrorCode;
@@ -12,6 +13,7 @@ import java.security.GeneralSecurityException;
 import java.text.ParseException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -123,18 +125,39 @@ final class JwksKeys implements VerificationKeys {
     }
   }
 
-  private void fetchKeys() {
-    try {
-      List<JWK> sources =
-          JWKSet.load(url.toURL(), FETCH_TIMEOUT_MILLIS, FETCH_TIMEOUT_MILLIS, MAX_DOCUMENT_BYTES)
-              .getKeys();
-      List<SignatureKey> keys = new ArrayList<>();
-      for (JWK source : sources) {
-        SignatureKey key = SignatureKey.create(source);
+  /** Ignores each key that is malformed or unsupported, as section 5 of RFC 7517 requires. */
+  private List<SignatureKey> parseKeys(String document) throws ParseException {
+    List<Object> elements = JSONObjectUtils.getJSONArray(JSONObjectUtils.parse(document), "keys");
+    if (elements == null) {
+      throw new ParseException("the document has no member keys", 0);
+    }
+    List<SignatureKey> keys = new ArrayList<>();
+    for (int index = 0; index < elements.size(); index++) {
+      try {
+        SignatureKey key =
+            SignatureKey.create(
+                JWK.parse(
+                    JSONObjectUtils.getJSONObject(
+                        Collections.singletonMap("key", elements.get(index)), "key")));
         if (key != null) {
           keys.add(key);
         }
+      } catch (ParseException | JOSEException | GeneralSecurityException | RuntimeException error) {
+        LOGGER.warn("ignoring keys[{}] of the JWKS at {}: {}", index, url, error.toString());
       }
+    }
+    return keys;
+  }
+
+  private void fetchKeys() {
+    try {
+      String document =
+          new DefaultResourceRetriever(
+                  FETCH_TIMEOUT_MILLIS, FETCH_TIMEOUT_MILLIS, MAX_DOCUMENT_BYTES)
+              .retrieveResource(url.toURL())
+              .getContent();
+      List<SignatureKey> keys = parseKeys(document);
+      List<JWK> sources = keys.stream().map(SignatureKey::source).toList();
       KeySet previous = keySet;
       boolean isKeyWithdrawn =
           previous.keys().stream().anyMatch(key -> !sources.contains(key.source()));
@@ -145,11 +168,7 @@ final class JwksKeys implements VerificationKeys {
       } else if (isKeyWithdrawn || keys.size() != previous.keys().size()) {
         LOGGER.info("JWKS at {} has {} signing keys", url, keys.size());
       }
-    } catch (IOException
-        | ParseException
-        | JOSEException
-        | GeneralSecurityException
-        | RuntimeException error) {
+    } catch (IOException | ParseException | RuntimeException error) {
       lastFailure = "the fetch failed with " + error.getClass().getSimpleName();
       LOGGER.warn(
           "cannot fetch the JWKS at {}, so {} earlier keys stay in use: {}",

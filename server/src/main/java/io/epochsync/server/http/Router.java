@@ -45,7 +45,7 @@ public final class Router {
   }
 
   private Match searchRoutes(String method, String uri) {
-    QueryStringDecoder decoder = new QueryStringDecoder(uri);
+    QueryStringDecoder decoder = createDecoder(uri);
     String[] path = decoder.rawPath().split("/", -1);
     for (Route route : routes) {
       if (route.method().equals(method) && route.matchesPath(path)) {
@@ -66,12 +66,17 @@ public final class Router {
 
   /** Returns the value of the header {@code Allow} for {@code uri}. */
   String formatAllowedMethods(String uri) {
-    String[] path = new QueryStringDecoder(uri).rawPath().split("/", -1);
+    String[] path = createDecoder(uri).rawPath().split("/", -1);
     return routes.stream()
         .filter(route -> route.matchesPath(path))
         .map(route -> route.method().equals("GET") ? "GET, HEAD" : route.method())
         .distinct()
         .collect(Collectors.joining(", "));
+  }
+
+  /** A request has no fragment, so {@code #} in {@code uri} is a character of an ID. */
+  private static QueryStringDecoder createDecoder(String uri) {
+    return new QueryStringDecoder(uri.replace("#", "%23"));
   }
 
   private static List<String> decodePath(Route route, String[] path) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochsync.protocol.Limits;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
@@ -62,6 +63,26 @@ class AdminCallTest {
 
     assertThat(sendWithKey("batch", "POST batch", batch)).isEqualTo(original);
     assertThat(sendCall("GET teams/north/members", "")).doesNotContain("'u3'");
+  }
+
+  @Test
+  void batchTakesEachCharacterOfAnIdentityLiterally() throws Exception {
+    sendCall("PUT teams/identities", "");
+    List<String> users = new ArrayList<>(List.of("-lee", "_lee"));
+    for (char character : "._:@|+#=-".toCharArray()) {
+      users.addAll(List.of("lee" + character, "lee" + character + "2"));
+    }
+    List<String> grants =
+        users.stream()
+            .map(
+                user -> "{'method':'PUT','path':'/v1/admin/teams/identities/members/" + user + "'}")
+            .toList();
+
+    sendCall("POST batch", "{'requests':" + grants + "}");
+
+    assertThat(
+            node.callAsAdmin("GET /v1/admin/teams/identities/members", "").findValuesAsText("user"))
+        .containsExactlyInAnyOrderElementsOf(users);
   }
 
   @Test

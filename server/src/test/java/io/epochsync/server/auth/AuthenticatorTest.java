@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSHeader;
+import com.nimbusds.jose.JWSObject;
 import com.nimbusds.jose.JWSSigner;
+import com.nimbusds.jose.Payload;
 import com.nimbusds.jose.crypto.ECDSASigner;
 import com.nimbusds.jose.crypto.MACSigner;
 import com.nimbusds.jose.crypto.RSASSASigner;
@@ -40,6 +42,8 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Verification against a JWKS. {@code AuthorizationTest} covers the claims and the shared secret.
@@ -180,6 +184,40 @@ class AuthenticatorTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'kty':'EC','crv':'BP-256','use':'enc','x':'AQAB','y':'AQAB'}",
+        "{'kty':'OKP','crv':'Ed25519','x':'AQAB'}",
+        "{'kty':'RSA'}",
+        "null",
+        "7"
+      })
+  void unusableKeyIsIgnoredAndKeepsNoWithdrawnKeyValid(String unusableKey) throws Exception {
+    try (Authenticator authenticator = createAuthenticator(300, rsaKey)) {
+      Files.writeString(
+          keyFile,
+          "{'keys':[%s,%s]}".formatted(unusableKey, ecKey.toPublicJWK()).replace('\'', '"'));
+      String token = signWithEc();
+      Conditions.waitUntil(
+          "the keys are fetched", () -> findRefusal(authenticator, token) != ErrorCode.UNAVAILABLE);
+      assertThat(findRefusal(authenticator, token)).isNull();
+      assertThat(findRefusal(authenticator, signWithRsa())).isNotNull();
+    }
+  }
+
+  @Test
+  void timeClaimsDoNotOverflow() throws Exception {
+    try (Authenticator authenticator = createAuthenticator(300, rsaKey)) {
+      assertThat(findRefusal(authenticator, signWithClaim("nbf", Long.MAX_VALUE)))
+          .isEqualTo(ErrorCode.UNAUTHENTICATED);
+      assertThat(authenticator.authenticate(signWithClaim("exp", Long.MIN_VALUE / 999)).isExpired())
+          .isTrue();
+      assertThat(authenticator.authenticate(signWithClaim("exp", Long.MAX_VALUE)).isExpired())
+          .isFalse();
+    }
+  }
+
   @Test
   void keepsItsKeysAfterAFailedFetch() throws Exception {
     try (Authenticator authenticator = createAuthenticator(300, rsaKey)) {
@@ -189,6 +227,15 @@ class AuthenticatorTest {
           () -> findRefusal(authenticator, signWithEc()) == ErrorCode.UNAUTHENTICATED);
       assertThat(findRefusal(authenticator, signWithRsa())).isNull();
     }
+  }
+
+  private String signWithClaim(String name, long value) throws Exception {
+    Map<String, Object> claims = createClaims(ISSUER).toJSONObject();
+    claims.put(name, value);
+    JWSObject token =
+        new JWSObject(createHeader(JWSAlgorithm.RS256, "rsa").build(), new Payload(claims));
+    token.sign(new RSASSASigner(rsaKey));
+    return "Bearer " + token.serialize();
   }
 
   private Authenticator createAuthenticator(int refreshSeconds, JWK... keys) throws IOException {
