@@ -10,13 +10,18 @@ import io.epochsync.cli.bench.HistoryCommand;
 import io.epochsync.cli.demo.DemoCommand;
 import io.epochsync.cluster.NodeRuntime;
 import io.epochsync.server.config.ConfigException;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import picocli.CommandLine;
@@ -50,10 +55,14 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
+    // Libraries convert case and format numbers for the default locale.
+    Locale.setDefault(Locale.ROOT);
     // Building the other subcommands would delay each restart of a node.
     boolean isServer = arguments.length > 0 && arguments[0].equals("server");
     System.exit(
         createCommandLine(isServer ? List.of(ServerCommand.class) : SUBCOMMANDS)
+            .setOut(createWriter(FileDescriptor.out))
+            .setErr(createWriter(FileDescriptor.err))
             .execute(arguments));
   }
 
@@ -65,14 +74,30 @@ public final class Main {
   private static CommandLine createCommandLine(List<Class<?>> subcommands) {
     CommandLine commandLine = new CommandLine(new Main());
     subcommands.forEach(commandLine::addSubcommand);
+    // An ID such as -Vq3 is no list of options, and text such as @ward is no file of arguments.
     return commandLine
+        .setPosixClusteredShortOptionsAllowed(false)
+        .setExpandAtFiles(false)
         .setExecutionStrategy(Main::executeAndClose)
         .setExecutionExceptionHandler(Main::reportFailure);
   }
 
+  /** Unlike a writer to {@link System#out}, it reports failed writes and ignores the locale. */
+  private static PrintWriter createWriter(FileDescriptor descriptor) {
+    return new PrintWriter(new FileOutputStream(descriptor), true, StandardCharsets.UTF_8);
+  }
+
   private static int executeAndClose(CommandLine.ParseResult arguments) {
     try {
-      return new CommandLine.RunLast().execute(arguments);
+      ArgumentCheck.requireUnambiguous(arguments);
+      int exitCode = new CommandLine.RunLast().execute(arguments);
+      CommandLine root = arguments.commandSpec().commandLine();
+      if (root.getOut().checkError()) {
+        root.getErr().println("epochsync: cannot write to standard output, so it is incomplete");
+        root.getErr().flush();
+        return 1;
+      }
+      return exitCode;
     } finally {
       for (CommandLine command : arguments.asCommandLineList()) {
         if (command.getCommand() instanceof AdminCommand admin) {

@@ -92,7 +92,7 @@ final class AdminClient {
   }
 
   JsonNode send(String method, String path, String contentType, byte[] body) throws IOException {
-    return Json.MAPPER.readTree(
+    return ExactJson.parseDocument(
         sendBytes(method, path, contentType, "application/json", body, List.of()));
   }
 

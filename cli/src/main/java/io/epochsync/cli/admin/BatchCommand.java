@@ -3,7 +3,9 @@ package io.epochsync.cli.admin;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -24,6 +26,8 @@ import picocli.CommandLine.Parameters;
 final class BatchCommand extends AdminSubcommand implements Callable<Integer> {
   private static final int BATCH_LINE_COUNT = 2500;
   private static final String PURGE_PATH = "/v1/admin/purges";
+  private static final ObjectReader CALL_READER =
+      Json.MAPPER.readerFor(Call.class).with(StreamReadFeature.STRICT_DUPLICATE_DETECTION);
 
   @Parameters(paramLabel = "FILE", description = "Lines of {\"method\", \"path\", \"body\"}.")
   private Path file;
@@ -62,7 +66,7 @@ final class BatchCommand extends AdminSubcommand implements Callable<Integer> {
     Map<Long, Call> callsByLine = new LinkedHashMap<>();
     for (JsonLinesReader.Line line : lines) {
       try {
-        Call call = Json.MAPPER.readValue(line.content(), Call.class);
+        Call call = CALL_READER.readValue(line.content());
         if (call == null || call.method() == null || call.path() == null) {
           errors.report(line.number(), "method and path are required");
         } else if (!isDryRun) {
@@ -75,7 +79,8 @@ final class BatchCommand extends AdminSubcommand implements Callable<Integer> {
         }
       } catch (JsonProcessingException e) {
         errors.report(
-            line.number(), "expected one JSON object with only the members method, path and body");
+            line.number(),
+            "expected one JSON object with only the members method, path and body, and no repeated member");
       }
     }
     return callsByLine;

@@ -17,6 +17,7 @@ final class Json {
                   .streamReadConstraints(
                       StreamReadConstraints.builder()
                           .maxNumberLength(Limits.MAX_MUTATION_BYTES)
+                          .maxNameLength(Limits.MAX_REQUEST_BYTES)
                           .build())
                   .build())
           .enable(

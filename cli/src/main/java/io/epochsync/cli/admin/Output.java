@@ -39,7 +39,7 @@ final class Output {
   /** Prints {@code response} as JSON, or {@code textView} as text. */
   void printDocument(JsonNode response, JsonNode textView) {
     if (printsJson) {
-      results.println(response.isMissingNode() ? "{}" : response.toString());
+      results.println(response.isMissingNode() ? "{}" : ExactJson.formatDocument(response));
     } else {
       printMembers(textView, "");
     }
@@ -98,7 +98,7 @@ final class Output {
       if (printsJson) {
         results.print(
             rows.valueStream()
-                .map(JsonNode::toString)
+                .map(ExactJson::formatDocument)
                 .collect(Collectors.joining(",", isEmpty ? getJsonPrefix() : ",", "")));
       } else {
         table.printRows(rows);

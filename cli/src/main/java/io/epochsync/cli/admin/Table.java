@@ -12,7 +12,7 @@ import java.util.stream.Collectors;
 
 /** Prints JSON objects as aligned rows, with one column for each member. */
 final class Table {
-  private static final Pattern CONTROL_CHARACTER = Pattern.compile("\\p{Cc}");
+  private static final Pattern CONTROL_CHARACTER = Pattern.compile("[\\p{Cc}\\p{Cs}]");
 
   private final PrintWriter writer;
   private final String indent;
@@ -54,7 +54,12 @@ final class Table {
 
   /** Keeps text from a server from adding lines or sending commands to the terminal. */
   static String escapeControlCharacters(String text) {
-    return CONTROL_CHARACTER
+    return escapeCharacters(CONTROL_CHARACTER, text);
+  }
+
+  /** Replaces each character that matches {@code pattern} with its JSON escape sequence. */
+  static String escapeCharacters(Pattern pattern, String text) {
+    return pattern
         .matcher(text)
         .replaceAll(match -> "\\\\u%04x".formatted((int) match.group().charAt(0)));
   }

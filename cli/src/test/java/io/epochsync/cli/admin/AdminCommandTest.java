@@ -5,7 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import io.epochsync.cli.Main;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.io.Writer;
 import java.net.InetSocketAddress;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
@@ -19,6 +23,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -174,6 +179,78 @@ final class AdminCommandTest {
     assertThat(keys).hasSize(2).doesNotContainNull().containsOnly(keys.getFirst());
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"-Vq3Zk8w", "-hT0x_4c", "-h", "-V", "--version", "-h=true", "--json"})
+  void optionLikeIdIsRefusedUnlessItFollowsTheDelimiter(String id) throws IOException {
+    List<String> paths = new CopyOnWriteArrayList<>();
+    server.createContext(
+        "/v1/admin/users",
+        exchange -> {
+          paths.add(exchange.getRequestURI().getPath());
+          sendResponse(exchange, 200, "{}");
+        });
+    for (String command :
+        List.of("team revoke north", "user suspend", "device revoke u", "device revoke-all")) {
+      assertThat(admin.run(command, id).exitCode()).as(command).isEqualTo(2);
+    }
+    assertThat(admin.run("team revoke north --help").exitCode()).isEqualTo(2);
+    assertThat(admin.runSuccessfully("team revoke --help")).contains("Usage");
+
+    assertThat(executeCommand(new StringWriter(), "user", "suspend", "--", id)).isZero();
+    assertThat(paths).containsExactly("/v1/admin/users/" + id + "/suspension");
+  }
+
+  @Test
+  void referenceIsSentUnchangedOrRefused() throws IOException {
+    List<String> references = new CopyOnWriteArrayList<>();
+    server.createContext(
+        "/v1/admin/purges",
+        exchange -> {
+          references.add(Json.MAPPER.readTree(exchange.getRequestBody()).get("reference").asText());
+          sendResponse(exchange, 200, "{}");
+        });
+    String reference = "@" + Files.writeString(directory.resolve("ticket"), "other");
+
+    admin.runSuccessfully("purge patient p1 --reference", reference);
+    assertThat(admin.run("purge patient p1 --reference", "\uFFFD17").exitCode()).isEqualTo(2);
+
+    assertThat(references).containsExactly(reference);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"0.00000050", "-0.0", "-0", "1e9999999999", "\"\\ud83d\"", "{\"\\ud83d\":1E2}"})
+  void printsValuesUnchanged(String value) {
+    String document = "{\"fields\":{\"value\":[[" + value + "]]}}";
+    server.createContext("/v1/admin/patients", exchange -> sendResponse(exchange, 200, document));
+
+    assertThat(admin.runSuccessfully("patient show p1 --json").strip()).isEqualTo(document);
+    assertThat(admin.runSuccessfully("patient show p1")).contains(value.replaceAll("^\"|\"$", ""));
+  }
+
+  @Test
+  void failsIfItsOutputFails() throws IOException {
+    server.createContext("/v1/admin/teams", exchange -> sendResponse(exchange, 200, "{}"));
+    Writer closedOutput = Writer.nullWriter();
+    closedOutput.close();
+
+    assertThat(executeCommand(closedOutput, "team", "list")).isOne();
+  }
+
+  @Test
+  void batchRefusesALineWithARepeatedMember() throws IOException {
+    server.createContext(
+        "/v1/admin/batch",
+        exchange -> sendResponse(exchange, 200, "{\"responses\":[{\"status\":200}]}"));
+    Path file =
+        Files.writeString(
+            directory.resolve("in.jsonl"),
+            "{'method':'POST','path':'/v1/admin/purges','body':{'records':['a'],'records':['b']}}"
+                .replace('\'', '"'));
+
+    assertThat(admin.runUnsuccessfully("batch", file)).contains("in.jsonl:1:", "repeated member");
+  }
+
   @Test
   void namesCauseOfBadArguments() {
     assertThat(admin.runUnsuccessfully("team create ../purges"))
@@ -182,6 +259,18 @@ final class AdminCommandTest {
     assertThat(new AdminRunner("--data-dir", directory.toString()).runUnsuccessfully("status"))
         .contains("holds no development cluster");
     assertThat(admin.run("purge records p1").exitCode()).isEqualTo(2);
+  }
+
+  /** Unlike {@link AdminRunner}, puts the connection options before {@code arguments}. */
+  private int executeCommand(Writer output, String... arguments) {
+    return Main.createCommandLine()
+        .setOut(new PrintWriter(output))
+        .execute(
+            Stream.concat(
+                    Stream.of(
+                        "admin", "--url=" + baseUrl, "--token-file=" + directory.resolve("token")),
+                    Stream.of(arguments))
+                .toArray(String[]::new));
   }
 
   private Path interruptImport() throws IOException {
