@@ -111,7 +111,7 @@ final class CachedImage extends Cache.Item {
           if (loaded == null) {
             return null;
           }
-          loaded.checkFoldedAfter(outdatedEntryCount);
+          snapshot.checkFoldedAfter(loaded.foldedEntryCount, outdatedEntryCount);
           loaded.getLedger().getKeyTable().indexAppliedKeys();
           return () -> installImage(loaded);
         });

@@ -139,6 +139,8 @@ public record ContentRows(
     byte[] prefix = createPrefix();
     byte[][] lastKey = {prefix};
     boolean[] hasMarker = {false};
+    // Read before the scan, so that the store has had every piece that no longer remains.
+    boolean hadStoredPieces = hasStoredPieces || remainingPieces.get().isEmpty();
     store.scanPrefix(
         prefix,
         (key, value) -> {
@@ -150,7 +152,7 @@ public record ContentRows(
           }
         });
     // Otherwise the store has all rows, or a checkpoint has deleted them.
-    if (hasMarker[0] || (lastKey[0].length == prefix.length && !hasStoredPieces)) {
+    if (hasMarker[0] || (lastKey[0].length == prefix.length && !hadStoredPieces)) {
       for (Piece piece : unstoredPieces) {
         byte[] key = piece.createKey(id);
         if (Arrays.compareUnsigned(key, lastKey[0]) > 0) {

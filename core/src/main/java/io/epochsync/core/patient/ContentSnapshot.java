@@ -1,5 +1,7 @@
 package io.epochsync.core.patient;
 
+import java.util.function.BooleanSupplier;
+import io.epochsync.core.store.MissingRowException;
 import io.epochsync.core.model.Hashes;
 import io.epochsync.core.model.Invariants;
 import io.epochsync.core.store.RowBatch;
@@ -28,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  * @param unstoredImage the first image, or null if the store has an image row
  * @param chains the journal entries that the store may lack, oldest first
  * @param lastEntry the number of the newest entry
+ * @param isCurrent see {@link MissingRowException#isStateCurrent}
  */
 public record ContentSnapshot(
     ContentRows rows,
@@ -35,7 +38,8 @@ public record ContentSnapshot(
     List<JournalChain> chains,
     long lastEntry,
     Hashes hashes,
-    ContentSizes sizes) {
+    ContentSizes sizes,
+    BooleanSupplier isCurrent) {
   /** The position in the key of the image row. Journal entries are numbered from 1. */
   private static final long IMAGE_POSITION = 0;
 
@@ -57,41 +61,37 @@ public record ContentSnapshot(
     }
   }
 
+  /** Returns the snapshot of {@code rows} that nothing else changes while it is read. */
+  static ContentSnapshot ofExclusiveRows(
+      ContentRows rows, byte @Nullable [] unstoredImage, Hashes hashes, ContentSizes sizes) {
+    return new ContentSnapshot(rows, unstoredImage, List.of(), 0, hashes, sizes, () -> true);
+  }
+
   public long contentId() {
     return rows.id();
   }
 
   public @Nullable PatientImage loadImage(Store store, PatientImage.Scope scope) {
-    return loadImage(store, scope, _ -> {});
-  }
-
-  /** Also reports the key of each row that was read. */
-  private @Nullable PatientImage loadImage(
-      Store store, PatientImage.Scope scope, Consumer<byte[]> keyConsumer) {
-    StoredRows stored = readRows(store, keyConsumer);
-    if (stored == null) {
-      return null;
-    }
-    PatientImage image = decodeImage(store, stored, scope);
-    visitJournal(stored, image::apply);
-    return image;
+    StoredRows stored = readRows(store, _ -> {});
+    return stored == null ? null : buildImage(store, stored, scope);
   }
 
   /** Returns the result of {@code reader}, which runs again if a fold replaces a page meanwhile. */
   public <T> @Nullable T readImage(
       Store store, PatientImage.Scope scope, Function<PatientImage, T> reader) {
-    for (PatientImage image = loadImage(store, scope); image != null; ) {
-      try {
-        return reader.apply(image);
-      } catch (OutdatedImageException e) {
-        long outdatedEntryCount = image.foldedEntryCount;
-        image = loadImage(store, scope);
-        if (image != null) {
-          image.checkFoldedAfter(outdatedEntryCount);
-        }
-      }
+    return readWithRetry(store, stored -> reader.apply(buildImage(store, stored, scope)));
+  }
+
+  /**
+   * Requires that a fold explains why an image row with {@code outdatedEntryCount} entries has
+   * missed a page, given that the image row now has {@code foldedEntryCount}.
+   */
+  void checkFoldedAfter(long foldedEntryCount, long outdatedEntryCount) {
+    if (foldedEntryCount <= outdatedEntryCount) {
+      throw new MissingRowException(
+          "the store lacks a page of content " + contentId() + " at entry " + foldedEntryCount,
+          isCurrent);
     }
-    return null;
   }
 
   /** See {@link HomeLedger#listHeldWrites}. */
@@ -101,10 +101,10 @@ public record ContentSnapshot(
 
   /** Builds the index without decoding a stored record's values. */
   @Nullable PatientIndex loadIndex(Store store) {
-    StoredRows stored = readRows(store, _ -> {});
-    if (stored == null) {
-      return null;
-    }
+    return readWithRetry(store, stored -> buildIndex(store, stored));
+  }
+
+  private PatientIndex buildIndex(Store store, StoredRows stored) {
     PatientIndex index =
         PatientIndex.of(
             decodeImage(store, stored, PatientImage.Scope.INDEX),
@@ -151,9 +151,8 @@ public record ContentSnapshot(
 
   /** Replaces the journal and the image by a new image, and returns the size of its records. */
   long foldJournal(Store store, long keyHorizonMillis, PageChanges changes, RowBatch batch) {
-    PatientImage image =
-        Objects.requireNonNull(
-            loadImage(store, PatientImage.Scope.RECORDS_AND_LEDGER, batch::delete));
+    StoredRows stored = Objects.requireNonNull(readRows(store, batch::delete));
+    PatientImage image = buildImage(store, stored, PatientImage.Scope.RECORDS_AND_LEDGER);
     batch.put(
         rows.createKey(IMAGE_POSITION),
         encodeImageRow(lastEntry, image.encodeForStorage(keyHorizonMillis, changes)));
@@ -218,6 +217,22 @@ public record ContentSnapshot(
     return header;
   }
 
+  /** Runs {@code reader} again, with the new rows, if a fold replaces a page meanwhile. */
+  private <T> @Nullable T readWithRetry(Store store, Function<StoredRows, T> reader) {
+    for (long outdatedEntryCount = -1; ; ) {
+      StoredRows stored = readRows(store, _ -> {});
+      if (stored == null) {
+        return null;
+      }
+      checkFoldedAfter(stored.imageEntryCount, outdatedEntryCount);
+      try {
+        return reader.apply(stored);
+      } catch (OutdatedImageException e) {
+        outdatedEntryCount = stored.imageEntryCount;
+      }
+    }
+  }
+
   private @Nullable StoredRows readRows(Store store, Consumer<byte[]> keyConsumer) {
     StoredRows stored = new StoredRows();
     if (unstoredImage == null) {
@@ -228,15 +243,25 @@ public record ContentSnapshot(
     return stored.image.length == 0 ? null : stored;
   }
 
-  private PatientImage decodeImage(Store store, StoredRows stored, PatientImage.Scope scope) {
-    return new PatientImage(
-        stored.image, stored.imageEntryCount, scope, hashes, rows.createPageReader(store));
+  private PatientImage buildImage(Store store, StoredRows stored, PatientImage.Scope scope) {
+    PatientImage image = decodeImage(store, stored, scope);
+    visitJournal(stored, image::apply);
+    return image;
   }
 
-  /** Visits the stored and buffered entries that follow the image. */
+  /** Removes the image row from {@code stored}, so that it is not in memory twice. */
+  private PatientImage decodeImage(Store store, StoredRows stored, PatientImage.Scope scope) {
+    byte[] image = stored.image;
+    stored.image = new byte[0];
+    return new PatientImage(
+        image, stored.imageEntryCount, scope, hashes, rows.createPageReader(store));
+  }
+
+  /** Visits the stored and buffered entries that follow the image, and drains {@code stored}. */
   private void visitJournal(StoredRows stored, Consumer<JournalEntry> visitor) {
     long entryCount = stored.imageEntryCount;
-    for (Map.Entry<Long, byte[]> row : stored.journal.entrySet()) {
+    while (!stored.journal.isEmpty()) {
+      Map.Entry<Long, byte[]> row = stored.journal.pollFirstEntry();
       Invariants.checkEqual(entryCount + 1, row.getKey(), "entry number", "a patient journal");
       entryCount += JournalRow.visitEntries(row.getValue(), visitor);
     }
@@ -245,8 +270,8 @@ public record ContentSnapshot(
 
   private void visitBufferedEntries(long entryCount, Consumer<JournalEntry> visitor) {
     if (!visitEntriesAfter(entryCount, visitor)) {
-      throw new IllegalStateException(
-          "the journal of content " + contentId() + " lacks entry " + (entryCount + 1));
+      throw new MissingRowException(
+          "the journal of content " + contentId() + " lacks entry " + (entryCount + 1), isCurrent);
     }
   }
 

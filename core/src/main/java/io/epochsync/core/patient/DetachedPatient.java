@@ -30,7 +30,7 @@ public record DetachedPatient(
   /** Returns a new patient whose first image is {@code image}. */
   public static DetachedPatient ofImage(byte[] image, Hashes hashes) {
     ContentChunk.Splitter splitter = new ContentChunk.Splitter(MAX_CHUNK_BYTES, hashes);
-    new ContentSnapshot(ContentRows.ofStored(0), image, List.of(), 0, hashes, ContentSizes.DEFAULT)
+    ContentSnapshot.ofExclusiveRows(ContentRows.ofStored(0), image, hashes, ContentSizes.DEFAULT)
         .writeUnstoredImage(splitter::addRow);
     return ofChunks(splitter.createChunks(new PatientContent.Header(0, 0, 0, 0, 0)), 0, List.of());
   }
@@ -49,11 +49,9 @@ public record DetachedPatient(
 
   public Draft openDraft(PatientImage.Scope scope, Hashes hashes) {
     return new Draft(
-        new ContentSnapshot(
+        ContentSnapshot.ofExclusiveRows(
             new ContentRows(0, pieces, false, () -> pieces),
             null,
-            List.of(),
-            0,
             hashes,
             ContentSizes.DEFAULT),
         scope,

@@ -150,7 +150,7 @@ public final class PatientContent {
   ContentSnapshot createSnapshot(TeamSegment segment, PatientStorage storage) {
     if (isDeleted) {
       return new ContentSnapshot(
-          NO_ROWS, null, List.of(), entryCount, storage.hashes, storage.sizes);
+          NO_ROWS, null, List.of(), entryCount, storage.hashes, storage.sizes, () -> false);
     }
     List<JournalChain> chains = new ArrayList<>(2);
     if (flushingChain != null) {
@@ -165,8 +165,10 @@ public final class PatientContent {
               bufferedCount,
               bufferedBytes));
     }
+    int capturedGeneration = pageGeneration;
     return new ContentSnapshot(
-        createRows(), unstoredImage, chains, entryCount, storage.hashes, storage.sizes);
+        createRows(), unstoredImage, chains, entryCount, storage.hashes, storage.sizes,
+        () -> !isDeleted && pageGeneration == capturedGeneration && !storage.store.isReplaced());
   }
 
   /**

@@ -249,17 +249,6 @@ public final class PatientImage {
     return Math.min(ledger.lastInitialVersion, version);
   }
 
-  /**
-   * Requires that a fold explains why an image row with {@code outdatedEntryCount} entries has
-   * missed a page.
-   */
-  void checkFoldedAfter(long outdatedEntryCount) {
-    if (foldedEntryCount <= outdatedEntryCount) {
-      throw new CorruptStoreException(
-          "the store lacks a page of the image at entry " + foldedEntryCount, null);
-    }
-  }
-
   /** Takes the content of {@code reloaded}, which is equal but has the pages of a later fold. */
   void adoptContent(PatientImage reloaded) {
     Invariants.checkEqual(entryCount, reloaded.entryCount, "entry count", "a reloaded image");

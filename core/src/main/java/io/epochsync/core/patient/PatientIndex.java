@@ -102,15 +102,13 @@ public final class PatientIndex {
     }
   }
 
-  /** Returns the index of {@code image}, with capacity for about {@code writeCount} more writes. */
+  /**
+   * Returns the index of {@code image}, with capacity for about {@code writeCount} more writes. It
+   * can throw {@link OutdatedImageException}.
+   */
   static PatientIndex of(PatientImage image, Hashes hashes, long writeCount) {
     int spareCount = Math.clamp(writeCount, 0, MAX_ENTRIES / 16);
-    List<RecordState> records;
-    try {
-      records = image.getRecords().readRecords(MAX_ENTRIES);
-    } catch (OutdatedImageException e) {
-      records = null;
-    }
+    List<RecordState> records = image.getRecords().readRecords(MAX_ENTRIES);
     KeyTable keys = image.getLedger().getKeyTable();
     List<KeyOutcome> outcomes = new ArrayList<>(keys.getAppliedOutcomes());
     outcomes.addAll(keys.getHeldOutcomes());

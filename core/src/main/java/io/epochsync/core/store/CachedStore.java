@@ -1,5 +1,6 @@
 package io.epochsync.core.store;
 
+import java.util.function.Function;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -21,6 +22,7 @@ public final class CachedStore {
   private @Nullable Map<Cache.Item, Long> deferredCharges = new LinkedHashMap<>();
   private @Nullable Prefetch prefetch;
   private long blockingLoadCount;
+  private boolean isReplaced;
   long changedPageBytes;
 
   /** Unwinds an attempt. */
@@ -54,6 +56,15 @@ public final class CachedStore {
   public void detachCaches() {
     caches.listCaches().forEach(cache -> cache.removeItems(this));
     deferredCharges = new LinkedHashMap<>();
+  }
+
+  /** Records that a snapshot replaces the rows, which then no longer match this state. */
+  public void markReplaced() {
+    isReplaced = true;
+  }
+
+  public boolean isReplaced() {
+    return isReplaced;
   }
 
   /** Returns how often the state thread has read the store. */
@@ -93,8 +104,13 @@ public final class CachedStore {
       prefetch.addLoad(load);
       throw new MissException();
     }
+    readBlocking(load.job()).install();
+  }
+
+  /** Runs {@code reader} on the state thread, and counts it as a blocking load. */
+  public <T> T readBlocking(Function<Store, T> reader) {
     blockingLoadCount += isAttached() ? 1 : 0;
-    load.job().apply(store).install();
+    return reader.apply(store);
   }
 
   /** Adds {@code load}, which will probably be needed next, to the running attempt. */

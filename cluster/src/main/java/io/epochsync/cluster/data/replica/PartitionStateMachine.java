@@ -353,6 +353,7 @@ public final class PartitionStateMachine implements ReplicatedStateMachine {
 
   private CompletableFuture<Void> installSnapshot(Store.Import rows) {
     isInstalling = true;
+    getState().store.markReplaced();
     return replica
         .interruptReads()
         .thenCompose(_ -> store.runTask(_ -> rows.commit()))

@@ -1,5 +1,6 @@
 package io.epochsync.cluster.data.replica;
 
+import io.epochsync.core.store.MissingRowException;
 import io.epochsync.consensus.UnavailableException;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Failures;
@@ -48,6 +49,11 @@ public final class StoreJobs {
             return () -> result.complete(value);
           } catch (CorruptStoreException | MalformedDataException e) {
             return () -> {
+              if (e instanceof MissingRowException missing && !missing.isStateCurrent()) {
+                result.completeExceptionally(
+                    new UnavailableException("the replica's state changed during the read"));
+                return;
+              }
               stopReplica(e);
               result.completeExceptionally(
                   new UnavailableException("the replica cannot read its store"));
@@ -62,12 +68,19 @@ public final class StoreJobs {
     return result;
   }
 
-  /** Runs a maintenance {@code task} that has no result. */
+  /**
+   * Runs a maintenance {@code task} that has no result. It can be a checkpoint, which cannot be
+   * repeated, so a missing row always stops the replica.
+   */
   public CompletableFuture<Void> runTask(Consumer<Store> task) {
     return runJob(
             EventLoop.Priority.MAINTENANCE,
             target -> {
-              task.accept(target);
+              try {
+                task.accept(target);
+              } catch (MissingRowException e) {
+                throw new CorruptStoreException(String.valueOf(e.getMessage()), e);
+              }
               return true;
             })
         .thenAccept(_ -> {});
