@@ -54,6 +54,9 @@ final class AdmissionQueues {
 
   final AdmissionQueue largeExports;
 
+  /** Where large batches of outboxes wait for the memory of their fragments. */
+  final AdmissionQueue outboxBatches;
+
   final AdmissionQueue changePages;
   final AdmissionQueue resyncPages;
 
@@ -71,6 +74,13 @@ final class AdmissionQueues {
             MAX_PURGE_HOLD_MILLIS);
     smallExports = createExportQueue("small handoffs");
     largeExports = createExportQueue("large handoffs");
+    outboxBatches =
+        new AdmissionQueue(
+            loop,
+            "outbox batches",
+            () -> memory.getGrantedBytes(MemoryGrant.TRANSFERS) / 2,
+            Long.MAX_VALUE,
+            MAX_HOLD_MILLIS);
     importedPatients = createPatientQueue("imported patients");
     pushedPatients = createPatientQueue("new patients");
 

@@ -45,6 +45,7 @@ import io.epochsync.cluster.data.maintenance.MemoryMonitor;
 import io.epochsync.cluster.data.maintenance.Retention;
 import io.epochsync.cluster.data.maintenance.StateWarmer;
 import io.epochsync.cluster.data.replica.AccessDriver;
+import io.epochsync.cluster.data.replica.CheckpointBacklog;
 import io.epochsync.cluster.data.replica.DigestChecker;
 import io.epochsync.cluster.data.replica.PartitionLeader;
 import io.epochsync.cluster.data.replica.PartitionReplica;
@@ -148,6 +149,7 @@ final class ShardDataPlane implements DataPlane {
   private final AdminRouter adminRouter;
   private final SharedBuilds builds;
   private final StateCaches caches;
+  private final CheckpointBacklog backlog;
   private final PageMemory pageMemory;
   private final BulkLoad bulkLoad;
   private final CacheWarmer cacheWarmer;
@@ -199,6 +201,7 @@ final class ShardDataPlane implements DataPlane {
                     * WriteView.TRIMMED_BYTES
                     / WriteView.HEAP_BYTES),
             memory.getGrantedBytes(MemoryGrant.IMAGES));
+    backlog = new CheckpointBacklog(loop, config, replicas, caches.pages());
     pageMemory =
         new PageMemory(
             loop, memory.getGrantedBytes(MemoryGrant.PAGES), config.requestTimeoutMillis());
@@ -275,7 +278,8 @@ final class ShardDataPlane implements DataPlane {
     CALLS.forEach(router::register);
     GateRequest.registerHandler(rpc, replicas);
     new OldDiskCheck(rpc, view).registerHandler();
-    new CheckpointScheduler(loop, host, config, replicas, caches, bulkLoad, decisions).schedule();
+    new CheckpointScheduler(loop, host, config, replicas, caches, backlog, bulkLoad, decisions)
+        .schedule();
     new StateWarmer(loop, host, view, replicas, router, caches, bulkLoad).schedule();
     cacheWarmer.schedule();
     new MemoryMonitor(
@@ -308,6 +312,7 @@ final class ShardDataPlane implements DataPlane {
             router,
             builds,
             caches,
+            backlog,
             bulkLoad,
             decisions,
             eraser,
@@ -412,6 +417,7 @@ final class ShardDataPlane implements DataPlane {
         queues.purges,
         queues.smallExports,
         queues.largeExports,
+        queues.outboxBatches,
         dataPlanes.heldWriteQuota,
         shortages,
         stalledDestinations,

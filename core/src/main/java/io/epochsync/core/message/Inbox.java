@@ -1,7 +1,7 @@
 package io.epochsync.core.message;
 
 import io.epochsync.core.model.RecordCodec;
-import io.epochsync.core.store.ChangeTracker;
+import io.epochsync.core.store.CachedStore;
 import io.epochsync.core.store.Checkpoint;
 import io.epochsync.core.store.Persistent;
 import io.epochsync.core.store.Store;
@@ -13,22 +13,30 @@ import java.util.List;
 import java.util.function.BiPredicate;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Turns the fragments of one source's {@link Outbox} into messages, each exactly once. */
 public final class Inbox extends Persistent {
   private static final RecordCodec<Row> ROW_CODEC = RecordCodec.of(Row.class);
 
   private final int source;
-  private final ChangeTracker changes;
+  private final CachedStore store;
   private long appliedSequence;
   private long reportSequence;
-  private ByteWriter partialMessage = new ByteWriter(0);
+  private @Nullable PartialMessage partialMessage;
 
-  private record Row(int source, long appliedSequence, byte[] partialMessage) {}
+  /**
+   * The stored form of an inbox.
+   *
+   * @param partialMessage what the releases up to 0.3.0 stored instead of fragments
+   * @param fragmentCount the size of the {@link PartialMessage}, or null if there is none
+   */
+  private record Row(
+      int source, long appliedSequence, byte[] partialMessage, @Nullable Integer fragmentCount) {}
 
-  public Inbox(int source, ChangeTracker changes) {
+  public Inbox(int source, CachedStore store) {
     this.source = source;
-    this.changes = changes;
+    this.store = store;
   }
 
   /** Loads each stored inbox into the object that {@code inboxes} returns for its source. */
@@ -40,7 +48,7 @@ public final class Inbox extends Persistent {
           Inbox inbox = inboxes.apply(row.source);
           inbox.appliedSequence = row.appliedSequence;
           inbox.reportSequence = row.appliedSequence;
-          inbox.partialMessage.writeRaw(row.partialMessage);
+          inbox.loadPartialMessage(row);
         });
   }
 
@@ -79,26 +87,51 @@ public final class Inbox extends Persistent {
               }
               return handler.test(message);
             });
-    if (decodedCount > 0 && partialMessage.size() > 0) {
-      partialMessage = new ByteWriter(0);
+    if (decodedCount > 0 && partialMessage != null) {
+      partialMessage.deleteFragments();
+      partialMessage = null;
     }
     List<byte[]> remaining = newFragments.subList(decodedCount, newFragments.size());
     boolean hasStopped =
         remaining.stream().anyMatch(fragment -> new ByteReader(fragment).readBoolean());
-    if (!hasStopped) {
-      appendFragments(remaining, partialMessage);
+    if (!hasStopped && !remaining.isEmpty()) {
+      if (partialMessage == null) {
+        partialMessage = new PartialMessage(source, store, appliedSequence + decodedCount + 1, 0);
+      }
+      remaining.forEach(partialMessage::addFragment);
     }
     appliedSequence += hasStopped ? decodedCount : newFragments.size();
-    changes.markDirty(this);
+    store.changes.markDirty(this);
     return appliedSequence;
   }
 
   @Override
   protected void captureRows(Checkpoint checkpoint) {
+    Integer fragmentCount = null;
+    if (partialMessage != null) {
+      partialMessage.captureRows(checkpoint);
+      fragmentCount = partialMessage.getFragmentCount();
+    }
     checkpoint.putRow(
         Table.INBOX.createKey(source),
         ROW_CODEC,
-        new Row(source, appliedSequence, partialMessage.toByteArray()));
+        new Row(source, appliedSequence, new byte[0], fragmentCount));
+  }
+
+  private void loadPartialMessage(Row row) {
+    if (row.fragmentCount != null) {
+      partialMessage =
+          new PartialMessage(
+              source, store, appliedSequence - row.fragmentCount + 1, row.fragmentCount);
+    } else if (row.partialMessage.length > 0) {
+      partialMessage = new PartialMessage(source, store, appliedSequence, 0);
+      partialMessage.addFragment(
+          new ByteWriter(row.partialMessage.length + 1)
+              .writeBoolean(false)
+              .writeRaw(row.partialMessage)
+              .getArray());
+      store.changes.markDirty(this);
+    }
   }
 
   private List<byte[]> selectNewFragments(long firstSequence, List<byte[]> fragments) {
@@ -118,14 +151,12 @@ public final class Inbox extends Persistent {
       ByteReader reader = new ByteReader(fragments.get(index));
       boolean endsMessage = reader.readBoolean();
       if (endsMessage) {
-        int partialBytes = start == 0 ? partialMessage.size() : 0;
-        if (index > start || partialBytes > 0) {
-          List<byte[]> parts = fragments.subList(start, index + 1);
-          ByteWriter message =
-              new ByteWriter(partialBytes + parts.stream().mapToInt(part -> part.length).sum())
-                  .writeRaw(partialMessage.getArray(), 0, partialBytes);
-          appendFragments(parts, message);
-          reader = new ByteReader(message.getArray(), 0, message.size());
+        if (start == 0 && partialMessage != null) {
+          List<byte[]> parts = partialMessage.readFragments();
+          parts.addAll(fragments.subList(0, index + 1));
+          reader = joinFragments(parts);
+        } else if (index > start) {
+          reader = joinFragments(fragments.subList(start, index + 1));
         }
         if (!handler.test(Message.CODEC.read(reader), index + 1)) {
           break;
@@ -136,7 +167,10 @@ public final class Inbox extends Persistent {
     return start;
   }
 
-  private static void appendFragments(List<byte[]> fragments, ByteWriter message) {
+  private static ByteReader joinFragments(List<byte[]> fragments) {
+    ByteWriter message =
+        new ByteWriter(fragments.stream().mapToInt(fragment -> fragment.length).sum());
     fragments.forEach(fragment -> message.writeRaw(fragment, 1, fragment.length - 1));
+    return new ByteReader(message.getArray(), 0, message.size());
   }
 }

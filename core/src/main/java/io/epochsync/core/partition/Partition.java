@@ -15,6 +15,7 @@ import io.epochsync.core.export.ExportEvent;
 import io.epochsync.core.export.ExportLog;
 import io.epochsync.core.message.Inbox;
 import io.epochsync.core.message.Message;
+import io.epochsync.core.message.MessageEncoder;
 import io.epochsync.core.message.Outbox;
 import io.epochsync.core.message.OutboxBudget;
 import io.epochsync.core.model.FeatureLevel;
@@ -22,6 +23,7 @@ import io.epochsync.core.model.Hashes;
 import io.epochsync.core.model.Invariants;
 import io.epochsync.core.model.PartitionTable;
 import io.epochsync.core.model.TeamRef;
+import io.epochsync.core.patient.JournalFold;
 import io.epochsync.core.patient.PatientCopy;
 import io.epochsync.core.patient.PatientStorage;
 import io.epochsync.core.patient.TeamSegments;
@@ -81,6 +83,7 @@ public final class Partition {
   private final HeldListing heldListing;
   private final PartitionTable<Outbox> outboxes = new PartitionTable<>();
   private final PartitionTable<Inbox> inboxes = new PartitionTable<>();
+  private final MessageEncoder messageEncoder = new MessageEncoder();
   private final OutboxBudget outboxBudget;
   private final PushDecider decider;
   private final MutationApplier mutationApplier;
@@ -135,6 +138,7 @@ public final class Partition {
       PartitionListener listener) {
     Partition partition = new Partition(config, store, caches, cache, listener);
     PartitionHeader header = PartitionHeader.load(store);
+    JournalFold.completePendingFolds(store, config.hashes(), config.contentSizes());
     partition.highestFeatureLevel = header.featureLevel();
     partition.appliedIndex = header.appliedIndex();
     partition.lastCommandIndex = header.lastCommandIndex();
@@ -335,6 +339,7 @@ public final class Partition {
     for (Command command : entry.commands()) {
       results.add(applyCommand(command, entry.timeMillis()));
     }
+    messageEncoder.releaseLastMessage();
     lastCommandIndex = appliedIndex;
     OutcomeDigest.addEntry(changes.getDigest(), entry, results);
     return results;
@@ -383,7 +388,7 @@ public final class Partition {
   }
 
   Outbox getOutbox(int destination) {
-    return outboxes.computeIfAbsent(destination, _ -> new Outbox(destination, changes));
+    return outboxes.computeIfAbsent(destination, _ -> new Outbox(destination, store));
   }
 
   boolean isFull(Outbox outbox) {
@@ -420,12 +425,12 @@ public final class Partition {
 
   void sendMessage(int destination, Message message) {
     Outbox outbox = getOutbox(destination);
-    outbox.append(message);
+    outbox.append(messageEncoder.encodeMessage(message));
     listener.onMessageQueued(outbox);
   }
 
   Inbox getInbox(int source) {
-    return inboxes.computeIfAbsent(source, _ -> new Inbox(source, changes));
+    return inboxes.computeIfAbsent(source, _ -> new Inbox(source, store));
   }
 
   private void migrateCopy(PatientCopy.Row row) {

@@ -5,6 +5,7 @@ import io.epochsync.core.command.PurgeDecision;
 import io.epochsync.core.directory.PurgeFindings;
 import io.epochsync.core.message.Message;
 import io.epochsync.core.model.Hashes;
+import io.epochsync.core.patient.ContentExport;
 import io.epochsync.core.patient.HeldMutation;
 import io.epochsync.core.patient.HeldTotals;
 import io.epochsync.core.patient.HeldWrite;
@@ -20,11 +21,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides what a purge of records does to a patient's home. It stores nothing. */
 public final class PurgeDecider {
+  /** The homes of one delivery's purges load about this much. The first can load more. */
+  private static final long MAX_PREFETCH_BYTES = 4 << 20;
+
   private PurgeDecider() {}
 
   /**
    * Returns what a leader proposes for {@code deliver}, which has {@code purges}. Returns null if
-   * {@code prefetch} has got loads.
+   * {@code prefetch} has got loads. The delivery ends before the first purge without a decision.
    */
   static @Nullable Command decideDelivery(
       Partition partition,
@@ -32,16 +36,21 @@ public final class PurgeDecider {
       List<Message.PurgeRecords> purges,
       Prefetch prefetch) {
     List<PurgeDecision> decisions = new ArrayList<>(0);
+    long byteCount = 0;
     for (Message.PurgeRecords purge : purges) {
-      PurgeDecision decision =
+      PatientCopy copy =
           partition.store.attempt(
-              prefetch,
-              () -> {
-                PatientCopy copy = partition.findCopy(purge.team(), purge.patient());
-                return copy == null || copy.getRole() == PatientCopy.Role.MIRROR
-                    ? null
-                    : decidePurge(partition, copy, purge.records());
-              });
+              prefetch, () -> partition.findCopy(purge.team(), purge.patient()));
+      if (copy == null || copy.getRole() == PatientCopy.Role.MIRROR) {
+        continue;
+      }
+      boolean isFirst = byteCount == 0;
+      byteCount += ContentExport.estimateBytes(copy);
+      if (!isFirst && byteCount > MAX_PREFETCH_BYTES) {
+        break;
+      }
+      PurgeDecision decision =
+          partition.store.attempt(prefetch, () -> decidePurge(partition, copy, purge.records()));
       if (decision != null) {
         decisions.add(decision);
       }

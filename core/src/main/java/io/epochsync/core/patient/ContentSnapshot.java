@@ -1,9 +1,8 @@
 package io.epochsync.core.patient;
 
-import java.util.function.BooleanSupplier;
-import io.epochsync.core.store.MissingRowException;
 import io.epochsync.core.model.Hashes;
 import io.epochsync.core.model.Invariants;
+import io.epochsync.core.store.MissingRowException;
 import io.epochsync.core.store.RowBatch;
 import io.epochsync.core.store.Store;
 import io.epochsync.protocol.ByteReader;
@@ -15,6 +14,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -69,6 +69,12 @@ public record ContentSnapshot(
 
   public long contentId() {
     return rows.id();
+  }
+
+  /** Returns this snapshot for use after its image and its received pieces have been stored. */
+  ContentSnapshot withStoredRows() {
+    return new ContentSnapshot(
+        ContentRows.ofStored(contentId()), null, chains, lastEntry, hashes, sizes, isCurrent);
   }
 
   public @Nullable PatientImage loadImage(Store store, PatientImage.Scope scope) {
@@ -126,7 +132,7 @@ public record ContentSnapshot(
   /** Passes the rows that the store lacks to {@code sink}. */
   void writeUnstoredRows(BiConsumer<byte[], byte[]> sink) {
     writeUnstoredImage(sink);
-    chains.forEach(chain -> sink.accept(rows.createKey(chain.firstEntry()), encodeChain(chain)));
+    chains.forEach(chain -> writeChain(chain, sink));
   }
 
   void writeUnstoredImage(BiConsumer<byte[], byte[]> sink) {
@@ -149,16 +155,21 @@ public record ContentSnapshot(
     batch.put(rows.createKey(stored.imageEntryCount + 1), merged.encode());
   }
 
-  /** Replaces the journal and the image by a new image, and returns the size of its records. */
-  long foldJournal(Store store, long keyHorizonMillis, PageChanges changes, RowBatch batch) {
+  /** Replaces the journal and the image by a new image. The store must have no later entry. */
+  JournalFold.Result foldJournal(Store store, long keyHorizonMillis, RowBatch batch) {
     StoredRows stored = Objects.requireNonNull(readRows(store, batch::delete));
+    if (!chains.isEmpty()) {
+      // A pending fold has stored these entries, which are in memory anyway.
+      stored.journal.tailMap(chains.getFirst().firstEntry()).clear();
+    }
     PatientImage image = buildImage(store, stored, PatientImage.Scope.RECORDS_AND_LEDGER);
+    PageChanges changes = new PageChanges(hashes, sizes, image.entryCount);
     batch.put(
         rows.createKey(IMAGE_POSITION),
-        encodeImageRow(lastEntry, image.encodeForStorage(keyHorizonMillis, changes)));
+        encodeImageRow(image.entryCount, image.encodeForStorage(keyHorizonMillis, changes)));
     changes.removedIds.forEach(id -> rows.readPage(store, id, batch::delete));
     changes.addedRows.forEach((id, row) -> batch.put(rows.createPageKey(id), row));
-    return image.getRecords().getBytesBound();
+    return new JournalFold.Result(image.getRecords().getBytesBound(), !changes.isEmpty());
   }
 
   /** Passes the rows of a fold to {@code sink} in key order, and returns their header. */
@@ -275,10 +286,20 @@ public record ContentSnapshot(
     }
   }
 
-  private static byte[] encodeChain(JournalChain chain) {
-    JournalRow row = new JournalRow();
-    chain.visitEntriesAfter(0, row::addEntry);
-    return row.encode();
+  private void writeChain(JournalChain chain, BiConsumer<byte[], byte[]> sink) {
+    JournalRow[] row = {new JournalRow()};
+    long[] firstEntry = {chain.firstEntry()};
+    chain.visitEntriesAfter(
+        0,
+        entry -> {
+          if (row[0].isFull()) {
+            sink.accept(rows.createKey(firstEntry[0]), row[0].encode());
+            firstEntry[0] += row[0].getEntryCount();
+            row[0] = new JournalRow();
+          }
+          row[0].addEntry(entry);
+        });
+    sink.accept(rows.createKey(firstEntry[0]), row[0].encode());
   }
 
   private static byte[] encodeImageRow(long entryCount, byte[] image) {

@@ -50,10 +50,7 @@ public record DetachedPatient(
   public Draft openDraft(PatientImage.Scope scope, Hashes hashes) {
     return new Draft(
         ContentSnapshot.ofExclusiveRows(
-            new ContentRows(0, pieces, false, () -> pieces),
-            null,
-            hashes,
-            ContentSizes.DEFAULT),
+            new ContentRows(0, pieces, false, () -> pieces), null, hashes, ContentSizes.DEFAULT),
         scope,
         keyHorizonMillis);
   }

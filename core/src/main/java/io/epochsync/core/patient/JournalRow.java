@@ -16,6 +16,7 @@ final class JournalRow {
   private static final int PLAIN_MARKER = 0xFE;
   private static final int COMPRESSED_MARKER = 0xFF;
   private static final int MIN_BYTES_TO_COMPRESS = 384;
+  private static final int TARGET_BYTES = 1 << 20;
   private static final int HAS_CONFLICTS_FLAG = 64;
   private static final JournalEntry.Kind[] KINDS = JournalEntry.Kind.values();
   private static final ScratchArray SECTION = new ScratchArray();
@@ -58,6 +59,15 @@ final class JournalRow {
     if (basis != null) {
       Basis.CODEC.write(basis, members.output);
     }
+  }
+
+  int getEntryCount() {
+    return entryCount;
+  }
+
+  /** Returns whether further entries should start another row. */
+  boolean isFull() {
+    return operations.size() + members.output.size() >= TARGET_BYTES;
   }
 
   byte[] encode() {

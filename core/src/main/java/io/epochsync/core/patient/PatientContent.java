@@ -167,7 +167,12 @@ public final class PatientContent {
     }
     int capturedGeneration = pageGeneration;
     return new ContentSnapshot(
-        createRows(), unstoredImage, chains, entryCount, storage.hashes, storage.sizes,
+        createRows(),
+        unstoredImage,
+        chains,
+        entryCount,
+        storage.hashes,
+        storage.sizes,
         () -> !isDeleted && pageGeneration == capturedGeneration && !storage.store.isReplaced());
   }
 
@@ -200,8 +205,7 @@ public final class PatientContent {
    */
   Header captureRows(Checkpoint checkpoint, PatientCopy copy, boolean mustFlush) {
     if (hasBufferedEntries() ? mustFlush : unstoredImage != null) {
-      captureChanges(
-          checkpoint, copy.createSnapshot(), copy.getKeyHorizonMillis(), copy.getHeldBytes());
+      captureChanges(checkpoint, copy);
     } else if (unstoredImage != null) {
       ContentSnapshot snapshot = copy.createSnapshot();
       checkpoint.addStep((_, batch) -> snapshot.writeUnstoredImage(batch::put));
@@ -227,8 +231,8 @@ public final class PatientContent {
     return stagedRows == null ? ContentRows.ofStored(id) : stagedRows.createSnapshot();
   }
 
-  private void captureChanges(
-      Checkpoint checkpoint, ContentSnapshot snapshot, long keyHorizonMillis, long heldBytes) {
+  private void captureChanges(Checkpoint checkpoint, PatientCopy copy) {
+    ContentSnapshot snapshot = copy.createSnapshot();
     flushingChain = hasBufferedEntries() ? snapshot.chains().getLast() : null;
     bufferedCount = 0;
     bufferedBytes = 0;
@@ -242,10 +246,12 @@ public final class PatientContent {
             > MIN_ROWS_TO_MERGE + id % MIN_ROWS_TO_MERGE + storedJournalBytes / EFFICIENT_ROW_BYTES;
     // A fold copies every held write, so the journal must outweigh them.
     if (hasPurgedData
-        || (hasLongJournal(snapshot.sizes()) && storedJournalBytes > heldBytes * 2)
+        || (hasLongJournal(snapshot.sizes()) && storedJournalBytes > copy.getHeldBytes() * 2)
         || (unstoredImage != null && LegacyImage.isUncompressed(unstoredImage))) {
-      captureFold(checkpoint, snapshot, keyHorizonMillis);
-    } else if (hasManyRows && !hasLongJournal(snapshot.sizes())) {
+      captureFold(checkpoint, snapshot, copy);
+    } else if (hasManyRows
+        && !hasLongJournal(snapshot.sizes())
+        && checkpoint.tryReserveRewrite(storedJournalBytes)) {
       storedRowCount = 1;
       checkpoint.addStep(snapshot::mergeJournal);
     } else {
@@ -267,19 +273,21 @@ public final class PatientContent {
     unstoredImage = null;
   }
 
-  private void captureFold(Checkpoint checkpoint, ContentSnapshot snapshot, long keyHorizonMillis) {
-    PageChanges changes = new PageChanges(snapshot.hashes(), snapshot.sizes(), entryCount);
-    long[] boundExcess = {recordBytesBound};
+  private void captureFold(Checkpoint checkpoint, ContentSnapshot snapshot, PatientCopy copy) {
+    JournalFold fold =
+        JournalFold.captureFold(
+            checkpoint,
+            snapshot,
+            copy.getKeyHorizonMillis(),
+            ContentExport.estimateBytes(copy) + storedJournalBytes);
+    long capturedBound = recordBytesBound;
     hasPurgedData = false;
     storedRowCount = 0;
     storedJournalBytes = 0;
-    checkpoint.addStep(
-        (store, batch) ->
-            boundExcess[0] -= snapshot.foldJournal(store, keyHorizonMillis, changes, batch));
     checkpoint.addCompletion(
         () -> {
-          recordBytesBound -= boundExcess[0];
-          pageGeneration += changes.isEmpty() ? 0 : 1;
+          recordBytesBound -= capturedBound - fold.getResult().recordBytes();
+          pageGeneration += fold.getResult().hasChangedPages() ? 1 : 0;
         });
   }
 }

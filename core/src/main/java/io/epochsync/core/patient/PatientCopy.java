@@ -50,6 +50,7 @@ public final class PatientCopy extends PagedValue<PatientCopy.Row> {
   private long keyHorizonMillis;
   private HeldTotals held = HeldTotals.NONE;
   private @Nullable Set<String> purgedRecords;
+  private long purgedRecordBytes;
   private @Nullable CachedImage image;
   private @Nullable Object identity;
 
@@ -461,7 +462,7 @@ public final class PatientCopy extends PagedValue<PatientCopy.Row> {
 
   @Override
   protected long estimateBytes() {
-    return 340 + patient.length() + (held.isEmpty() ? 0 : 40) + 100L * getPurgedRecords().size();
+    return 340 + patient.length() + (held.isEmpty() ? 0 : 40) + purgedRecordBytes;
   }
 
   @Override
@@ -540,6 +541,6 @@ public final class PatientCopy extends PagedValue<PatientCopy.Row> {
     if (purgedRecords == null) {
       purgedRecords = new TreeSet<>();
     }
-    purgedRecords.add(record);
+    purgedRecordBytes += purgedRecords.add(record) ? 100 + record.length() : 0;
   }
 }

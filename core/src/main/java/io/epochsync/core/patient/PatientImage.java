@@ -2,7 +2,6 @@ package io.epochsync.core.patient;
 
 import io.epochsync.core.model.Hashes;
 import io.epochsync.core.model.Invariants;
-import io.epochsync.core.store.CorruptStoreException;
 import io.epochsync.protocol.ByteReader;
 import io.epochsync.protocol.ByteWriter;
 import io.epochsync.protocol.Operations;

@@ -4,6 +4,7 @@ import io.epochsync.core.model.RecordCodec;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 
 /**
  * The changes of one partition since its previous checkpoint. It is captured on the state thread,
@@ -11,12 +12,40 @@ import java.util.function.BiConsumer;
  * unfinished checkpoint.
  */
 public final class Checkpoint {
+  private static final int MAX_EARLY_BATCH_BYTES = 4 << 20;
+
+  /** Bounds the stored content that the atomic batch rewrites, as opposed to new changes. */
+  private static final int MAX_REWRITTEN_BYTES = 8 << 20;
+
+  private final List<Consumer<RowBatch>> earlySteps = new ArrayList<>();
+  private final List<Consumer<Store>> lateSteps = new ArrayList<>();
   private final List<BiConsumer<Store, RowBatch>> steps = new ArrayList<>();
   private final List<Runnable> completions = new ArrayList<>();
+  private long rewrittenBytes;
 
   /** Adds a step, which may read the store and must use no mutable state of the partition. */
   public void addStep(BiConsumer<Store, RowBatch> step) {
     steps.add(step);
+  }
+
+  /**
+   * Adds a step whose rows can be written before the atomic batch. A crash can leave them without
+   * that batch, so a load must recognize them.
+   */
+  public void addEarlyStep(Consumer<RowBatch> step) {
+    earlySteps.add(step);
+  }
+
+  /** Adds a step that writes its own batch after the atomic one, so a crash can omit it. */
+  public void addLateStep(Consumer<Store> step) {
+    lateSteps.add(step);
+  }
+
+  /** Returns whether the atomic batch can take a step that rewrites {@code byteCount} bytes. */
+  public boolean tryReserveRewrite(long byteCount) {
+    boolean fits = rewrittenBytes + byteCount <= MAX_REWRITTEN_BYTES;
+    rewrittenBytes += fits ? byteCount : 0;
+    return fits;
   }
 
   /** Adds an immutable {@code row}. */
@@ -33,15 +62,29 @@ public final class Checkpoint {
     completions.add(completion);
   }
 
-  /** Writes all rows in one atomic batch. */
+  /** Writes the rows of the early steps, the atomic batch, and the rows of the late steps. */
   public void write(Store store) {
-    RowBatch batch = new RowBatch();
-    steps.forEach(step -> step.accept(store, batch));
-    store.write(batch);
+    writeThroughAtomicBatch(store);
+    lateSteps.forEach(step -> step.accept(store));
   }
 
   /** Releases the memory that held the written changes. */
   public void finish() {
     completions.forEach(Runnable::run);
+  }
+
+  private void writeThroughAtomicBatch(Store store) {
+    RowBatch batch = new RowBatch();
+    for (Consumer<RowBatch> step : earlySteps) {
+      step.accept(batch);
+      if (batch.getByteCount() >= MAX_EARLY_BATCH_BYTES) {
+        store.write(batch);
+        batch = new RowBatch();
+      }
+    }
+    for (BiConsumer<Store, RowBatch> step : steps) {
+      step.accept(store, batch);
+    }
+    store.write(batch);
   }
 }

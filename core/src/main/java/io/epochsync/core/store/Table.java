@@ -49,7 +49,9 @@ public enum Table {
   BACKUP_REPORT,
   RESTORE_END,
   DEVICE_DIRECTORY,
-  REVOKED_DEVICE;
+  REVOKED_DEVICE,
+  PENDING_FOLD,
+  INBOX_FRAGMENT;
 
   /** Returns a writer that holds the prefix of this table's keys. */
   public ByteWriter startKey() {

@@ -28,6 +28,9 @@ public final class RemovalIndex {
   /** The memory of a removal and of its checkpoint steps. */
   private static final int BUFFERED_BYTES_PER_REMOVAL = 400;
 
+  /** The rows that have the record ID of a removal. */
+  private static final int ROWS_PER_REMOVAL = 3;
+
   private final String team;
   private final ChangeTracker changes;
   private final Store rows;
@@ -85,7 +88,8 @@ public final class RemovalIndex {
 
   void addRemoval(Removal removal) {
     unstoredRemovals.add(removal);
-    changes.addBufferedBytes(BUFFERED_BYTES_PER_REMOVAL);
+    changes.addBufferedBytes(
+        BUFFERED_BYTES_PER_REMOVAL + ROWS_PER_REMOVAL * getRecordKey(removal).length());
     Checkpoint checkpoint = changes.getNextCheckpoint();
     checkpoint.addStep(
         (_, batch) ->

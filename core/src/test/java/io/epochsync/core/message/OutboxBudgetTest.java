@@ -2,16 +2,23 @@ package io.epochsync.core.message;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochsync.core.memory.NativeMemory;
 import io.epochsync.core.model.FeatureLevel;
+import io.epochsync.core.store.CachedStore;
 import io.epochsync.core.store.ChangeTracker;
+import io.epochsync.core.store.InMemoryStore;
+import io.epochsync.core.store.StateCaches;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 final class OutboxBudgetTest {
   private final OutboxBudget budget = new OutboxBudget(64);
+  private final CachedStore store =
+      new CachedStore(
+          new InMemoryStore(), new StateCaches(new NativeMemory(0), 0, 0, 0), new ChangeTracker());
   private final List<Outbox> outboxes =
-      IntStream.range(0, 3).mapToObj(index -> new Outbox(index, new ChangeTracker())).toList();
+      IntStream.range(0, 3).mapToObj(index -> new Outbox(index, store)).toList();
 
   @Test
   void exceededTotalBlocksOnlyTheDestinationsThatLag() {
@@ -27,7 +34,9 @@ final class OutboxBudgetTest {
 
   private void fillOutbox(int destination, long byteCount) {
     while (outboxes.get(destination).getByteCount() < byteCount) {
-      outboxes.get(destination).append(new Message.Revoke("north", "nurse"));
+      outboxes
+          .get(destination)
+          .append(new MessageEncoder().encodeMessage(new Message.Revoke("north", "nurse")));
     }
   }
 

@@ -4,6 +4,7 @@ import io.epochsync.cluster.SchedulingDecision;
 import io.epochsync.cluster.data.BulkLoad;
 import io.epochsync.cluster.data.DataPlaneConfig;
 import io.epochsync.cluster.data.DecisionCounter;
+import io.epochsync.cluster.data.replica.CheckpointBacklog;
 import io.epochsync.cluster.data.replica.PartitionReplica;
 import io.epochsync.cluster.data.replica.PartitionStateMachine;
 import io.epochsync.consensus.RaftHost;
@@ -43,6 +44,7 @@ public final class CheckpointScheduler {
   private final DataPlaneConfig config;
   private final PartitionTable<PartitionReplica> replicas;
   private final StateCaches caches;
+  private final CheckpointBacklog backlog;
   private final BulkLoad bulkLoad;
   private final DecisionCounter decisions;
   private final BurstDetector bursts = new BurstDetector();
@@ -63,6 +65,7 @@ public final class CheckpointScheduler {
       DataPlaneConfig config,
       PartitionTable<PartitionReplica> replicas,
       StateCaches caches,
+      CheckpointBacklog backlog,
       BulkLoad bulkLoad,
       DecisionCounter decisions) {
     this.loop = loop;
@@ -70,8 +73,10 @@ public final class CheckpointScheduler {
     this.config = config;
     this.replicas = replicas;
     this.caches = caches;
+    this.backlog = backlog;
     this.bulkLoad = bulkLoad;
     this.decisions = decisions;
+    backlog.setPauseListener(this::startCheckpoint);
   }
 
   public void schedule() {
@@ -89,6 +94,7 @@ public final class CheckpointScheduler {
 
   /** Starts at most one, because capturing a checkpoint occupies the event loop. */
   private void startCheckpoint() {
+    backlog.updatePause();
     long budgetBytes = config.checkpointBytes();
     List<PartitionStateMachine> machines = listMachines();
     long usedBytes = sumValues(machines, PartitionStateMachine::getReleasableBytes);

@@ -30,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 public final class OutboxShipper {
   private static final int MAX_BATCH_BYTES = 256 << 10;
 
+  /** A larger batch waits for the shard's memory for batches. */
+  private static final int MAX_UNQUEUED_BYTES = 16 << 10;
+
   /** With only one, a message would wait for the round trip and the commit of an earlier one. */
   private static final int MAX_BATCHES_IN_FLIGHT = 2;
 
@@ -44,7 +47,8 @@ public final class OutboxShipper {
 
   private final EventLoop loop;
   private final PartitionRouter router;
-  private final int source;
+  private final AdmissionQueue largeBatches;
+  private final StoreJobs store;
   private final CommandQueue commands;
   private final PartitionTable<Link> links = new PartitionTable<>();
   private final long maxUntrimmedBytes;
@@ -90,10 +94,16 @@ public final class OutboxShipper {
   }
 
   OutboxShipper(
-      EventLoop loop, ClusterView view, PartitionRouter router, int source, CommandQueue commands) {
+      EventLoop loop,
+      ClusterView view,
+      PartitionRouter router,
+      AdmissionQueue largeBatches,
+      StoreJobs store,
+      CommandQueue commands) {
     this.loop = loop;
     this.router = router;
-    this.source = source;
+    this.largeBatches = largeBatches;
+    this.store = store;
     this.commands = commands;
     fullBatches =
         new AdmissionQueue(loop, "full outbox batches", () -> 1, Long.MAX_VALUE, MAX_HOLD_MILLIS);
@@ -134,28 +144,42 @@ public final class OutboxShipper {
     if (closure != null || !link.maySend()) {
       return;
     }
-    Command.Deliver batch =
-        new Command.Deliver(
-            source,
-            link.deliveredSequence + 1,
-            link.outbox.getFragmentsAfter(link.deliveredSequence, MAX_BATCH_BYTES));
+    long sequence = link.deliveredSequence;
+    long endSequence = link.outbox.findBatchEnd(sequence, MAX_BATCH_BYTES);
+    long byteCount = link.outbox.countBytes(sequence, endSequence);
     link.batchCount++;
-    link.sentSequence = link.deliveredSequence + batch.fragments().size();
+    link.sentSequence = endSequence;
+    Supplier<CompletableFuture<CommandResult>> send = () -> sendBatch(link, endSequence);
     Supplier<CompletableFuture<CommandResult>> call =
-        () ->
-            closure != null
-                ? failedFuture(closure)
-                : router.callLeader(link.outbox.getDestination(), PartitionLeader.EXECUTE, batch);
-    boolean isFull =
-        batch.fragments().stream().mapToLong(fragment -> fragment.length).sum() >= MAX_BATCH_BYTES;
+        byteCount > MAX_UNQUEUED_BYTES ? () -> largeBatches.submit(byteCount, send) : send;
     Futures.onComplete(
         loop,
-        isFull ? fullBatches.submit(1, call) : call.get(),
-        result -> finishBatch(link, batch, ((CommandResult.Delivered) result).sequence()),
+        byteCount >= MAX_BATCH_BYTES ? fullBatches.submit(1, call) : call.get(),
+        result -> finishBatch(link, byteCount, ((CommandResult.Delivered) result).sequence()),
         failure -> {
           failWaiters(link, failure);
           loop.schedule(RETRY_DELAY_MILLIS, () -> releaseBatch(link));
         });
+  }
+
+  /** Reads the batch only now, so that it needs no memory while it waits for admission. */
+  private CompletableFuture<CommandResult> sendBatch(Link link, long endSequence) {
+    if (closure != null) {
+      return failedFuture(closure);
+    }
+    long sequence = link.deliveredSequence;
+    Supplier<List<byte[]>> reader =
+        link.outbox.createReader(sequence, Math.max(sequence, endSequence));
+    CompletableFuture<List<byte[]>> read =
+        link.outbox.isBufferedAfter(sequence)
+            ? completedFuture(reader.get())
+            : store.runJob(EventLoop.Priority.URGENT, _ -> reader.get());
+    return read.thenCompose(
+        fragments ->
+            router.callLeader(
+                link.outbox.getDestination(),
+                PartitionLeader.EXECUTE,
+                new Command.Deliver(store.partition, sequence + 1, fragments)));
   }
 
   private void releaseBatch(Link link) {
@@ -163,7 +187,7 @@ public final class OutboxShipper {
     scheduleDelivery(link.outbox);
   }
 
-  private void finishBatch(Link link, Command.Deliver batch, long sequence) {
+  private void finishBatch(Link link, long byteCount, long sequence) {
     // A newer leader may have delivered messages that this replica has not applied.
     link.deliveredSequence =
         Math.clamp(sequence, link.deliveredSequence, link.outbox.getLastSequence());
@@ -171,7 +195,7 @@ public final class OutboxShipper {
     while (!link.waiters.isEmpty() && link.waiters.element().sequence <= sequence) {
       link.waiters.remove().future.complete(sequence);
     }
-    batch.fragments().forEach(fragment -> untrimmedBytes += fragment.length);
+    untrimmedBytes += byteCount;
     if (untrimmedBytes > maxUntrimmedBytes) {
       trimOutboxes();
     } else {

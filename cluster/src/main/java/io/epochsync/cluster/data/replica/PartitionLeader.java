@@ -69,6 +69,7 @@ public final class PartitionLeader {
       AdmissionQueue purges,
       AdmissionQueue smallExports,
       AdmissionQueue largeExports,
+      AdmissionQueue outboxBatches,
       DeviceQuota heldWriteQuota,
       ShortageGuard shortages,
       StalledDestinations stalledDestinations,
@@ -76,7 +77,7 @@ public final class PartitionLeader {
     this.replica = replica;
     commands = new CommandQueue(loop, view, bulkWrites, heldWriteQuota, shortages, replica);
     pushes = new RunningPushes(loop, this::executePush);
-    shipper = new OutboxShipper(loop, view, router, replica.partition, commands);
+    shipper = new OutboxShipper(loop, view, router, outboxBatches, replica.store, commands);
     leases = new LeaseGrantor(loop, rpc, config, replicas, replica);
     fences = new FenceTracker(loop, router, replica.partition, replica.getState(), leases);
     handoffs =

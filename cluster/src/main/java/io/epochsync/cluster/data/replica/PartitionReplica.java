@@ -67,6 +67,7 @@ public final class PartitionReplica implements DataPlane.Replica, PartitionListe
       PartitionRouter router,
       SharedBuilds builds,
       StateCaches caches,
+      CheckpointBacklog backlog,
       BulkLoad bulkLoad,
       DecisionCounter decisions,
       ShardEraser eraser,
@@ -90,7 +91,8 @@ public final class PartitionReplica implements DataPlane.Replica, PartitionListe
     loader = new StateLoader(loop, caches, this);
     stateMachine =
         new PartitionStateMachine(
-            loop, view, config, hashes, builds, caches, bulkLoad, decisions, eraser, this, store);
+            loop, view, config, hashes, builds, caches, backlog, bulkLoad, decisions, eraser, this,
+            store);
   }
 
   @Override

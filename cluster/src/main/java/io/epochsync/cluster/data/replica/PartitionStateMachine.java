@@ -49,6 +49,7 @@ public final class PartitionStateMachine implements ReplicatedStateMachine {
   private final Hashes hashes;
   private final SharedBuilds builds;
   private final StateCaches caches;
+  private final CheckpointBacklog backlog;
   private final BulkLoad bulkLoad;
   private final DecisionCounter decisions;
   private final ShardEraser eraser;
@@ -59,6 +60,7 @@ public final class PartitionStateMachine implements ReplicatedStateMachine {
   private long checkpointIndex;
   private long durableIndex;
   private long checkpointingBytes;
+  private long checkpointingPageBytes;
   private boolean isInstalling;
   private int openSinkCount;
   private int exportGeneration;
@@ -82,6 +84,7 @@ public final class PartitionStateMachine implements ReplicatedStateMachine {
       Hashes hashes,
       SharedBuilds builds,
       StateCaches caches,
+      CheckpointBacklog backlog,
       BulkLoad bulkLoad,
       DecisionCounter decisions,
       ShardEraser eraser,
@@ -93,6 +96,7 @@ public final class PartitionStateMachine implements ReplicatedStateMachine {
     this.hashes = hashes;
     this.builds = builds;
     this.caches = caches;
+    this.backlog = backlog;
     this.bulkLoad = bulkLoad;
     this.decisions = decisions;
     this.eraser = eraser;
@@ -117,6 +121,11 @@ public final class PartitionStateMachine implements ReplicatedStateMachine {
   /** Returns the memory that the checkpoint which is being written releases. */
   public long getCheckpointingBytes() {
     return checkpointingBytes;
+  }
+
+  /** Returns the memory of the changed pages, including those that a checkpoint is writing. */
+  long getUnstoredPageBytes() {
+    return getState().store.getChangedPageBytes() + checkpointingPageBytes;
   }
 
   /** Returns the cost of replaying the entries after the last synced checkpoint. */
@@ -209,6 +218,10 @@ public final class PartitionStateMachine implements ReplicatedStateMachine {
 
   @Override
   public @Nullable CompletableFuture<?> prefetchEntry(byte[] payload) {
+    CompletableFuture<Void> pause = backlog.findPause();
+    if (pause != null) {
+      return pause;
+    }
     try {
       LogEntry entry = decodeEntry(payload);
       if (entry != null) {
@@ -223,6 +236,7 @@ public final class PartitionStateMachine implements ReplicatedStateMachine {
 
   @Override
   public Object applyEntry(long index, byte[] payload) {
+    long previousBytes = getReleasableBytes() + getUnstoredPageBytes();
     List<CommandResult> results;
     try {
       results = getState().applyEntry(index, decodeEntry(payload));
@@ -231,6 +245,7 @@ public final class PartitionStateMachine implements ReplicatedStateMachine {
       store.stopReplica(failure);
       throw failure;
     }
+    backlog.recordGrowth(getReleasableBytes() + getUnstoredPageBytes() - previousBytes);
     appliedCost += ENTRY_COST + payload.length / BYTES_PER_COST;
     decodedPayload = null;
     decodedEntry = null;
@@ -337,7 +352,9 @@ public final class PartitionStateMachine implements ReplicatedStateMachine {
     appliedCost = checkpointCost + getUncheckpointedCost();
     long cost = appliedCost;
     long releasableBytes = getReleasableBytes();
+    long pageBytes = getState().store.getChangedPageBytes();
     Checkpoint checkpoint = getState().captureCheckpoint();
+    checkpointingPageBytes = Math.max(0, pageBytes - getState().store.getChangedPageBytes());
     checkpointingBytes = Math.max(0, releasableBytes - getReleasableBytes());
     return store
         .runTask(checkpoint::write)
@@ -345,6 +362,7 @@ public final class PartitionStateMachine implements ReplicatedStateMachine {
             _ -> {
               checkpoint.finish();
               checkpointingBytes = 0;
+              checkpointingPageBytes = 0;
               checkpointIndex = index;
               checkpointCost = cost;
               return index;

@@ -1,11 +1,11 @@
 package io.epochsync.cluster.data.replica;
 
-import io.epochsync.core.store.MissingRowException;
 import io.epochsync.consensus.UnavailableException;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Failures;
 import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.store.CorruptStoreException;
+import io.epochsync.core.store.MissingRowException;
 import io.epochsync.core.store.Store;
 import io.epochsync.protocol.MalformedDataException;
 import java.util.HashMap;

@@ -1,0 +1,27 @@
+package io.epochsync.core.message;
+
+import io.epochsync.protocol.ByteWriter;
+
+/**
+ * The encoding of a {@link Message}: {@code head} and then {@code tail}, which others can share.
+ */
+public record EncodedMessage(byte[] head, byte[] tail) {
+  int getLength() {
+    return head.length + tail.length;
+  }
+
+  /**
+   * Returns the {@link Outbox} fragment that has the bytes from {@code start} up to {@code end}.
+   */
+  byte[] createFragment(int start, int end) {
+    ByteWriter fragment = new ByteWriter(end - start + 1).writeBoolean(end == getLength());
+    int boundary = Math.clamp(head.length, start, end);
+    if (start < boundary) {
+      fragment.writeRaw(head, start, boundary - start);
+    }
+    if (boundary < end) {
+      fragment.writeRaw(tail, boundary - head.length, end - boundary);
+    }
+    return fragment.getArray();
+  }
+}

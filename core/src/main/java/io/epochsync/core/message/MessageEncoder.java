@@ -1,0 +1,49 @@
+package io.epochsync.core.message;
+
+import io.epochsync.protocol.ByteWriter;
+import io.epochsync.protocol.Limits;
+import io.epochsync.protocol.ScratchArray;
+import java.util.Arrays;
+
+/**
+ * Encodes the messages of one partition. A write or a purge sends each of up to 64 teams a message
+ * that differs only in the leading team name, so consecutive large messages share an equal tail.
+ * Owned by the state thread.
+ */
+public final class MessageEncoder {
+  private static final ScratchArray ENCODING = new ScratchArray();
+  private static final byte[] NO_TAIL = {};
+
+  /** Exceeds the size of a message's tag and team name. */
+  private static final int HEAD_BYTES = 1 << 10;
+
+  private static final int MIN_BYTES_TO_SHARE = 4 << 10;
+
+  private byte[] lastTail = NO_TAIL;
+
+  public EncodedMessage encodeMessage(Message message) {
+    ByteWriter writer = ENCODING.acquireWriter(Limits.MAX_MUTATION_BYTES);
+    Message.CODEC.write(message, writer);
+    int length = writer.size();
+    if (length < MIN_BYTES_TO_SHARE) {
+      return new EncodedMessage(writer.toByteArray(), NO_TAIL);
+    }
+    byte[] bytes = writer.getArray();
+    if (!endsWithLastTail(bytes, length)) {
+      lastTail = Arrays.copyOfRange(bytes, HEAD_BYTES, length);
+    }
+    return new EncodedMessage(Arrays.copyOf(bytes, length - lastTail.length), lastTail);
+  }
+
+  /** Ends the sharing, so that this object retains no message after its entry. */
+  public void releaseLastMessage() {
+    lastTail = NO_TAIL;
+  }
+
+  private boolean endsWithLastTail(byte[] bytes, int length) {
+    int start = length - lastTail.length;
+    return start >= 0
+        && start <= 2 * HEAD_BYTES
+        && Arrays.equals(bytes, start, length, lastTail, 0, lastTail.length);
+  }
+}
