@@ -3,6 +3,7 @@ package io.epochsync.cluster;
 import io.epochsync.consensus.ConsensusConfig;
 import io.epochsync.consensus.RaftHost;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The identity and settings of one node.
@@ -17,6 +18,7 @@ import java.util.List;
  * @param partitionCount used only when the cluster is created
  * @param replicationFactor used only when the cluster is created
  * @param restoreDataId unless it is 0, a new cluster awaits the restore of a backup with this ID
+ * @param restoreName the restore from copies of disks that this node belongs to
  */
 public record ClusterNodeConfig(
     int nodeId,
@@ -28,6 +30,7 @@ public record ClusterNodeConfig(
     int partitionCount,
     int replicationFactor,
     long restoreDataId,
+    @Nullable String restoreName,
     ControlConfig control,
     ConsensusConfig consensus) {
 

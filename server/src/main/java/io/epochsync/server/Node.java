@@ -188,6 +188,11 @@ public final class Node implements AutoCloseable {
         disk,
         NodeRuntime.RELEASE_LEVELS,
         addresses -> PeerProbe.readLevels(addresses, tls));
+    StartupCheck.checkIdentity(
+        clusterConfig,
+        disk,
+        (address, clusterId, names) ->
+            PeerProbe.isNodeRunning(address, clusterId, config.nodeId(), names, tls));
     Path storeDirectory = config.dataDirectory().resolve("store");
     RocksStoreProvider stores =
         addResource(
@@ -211,7 +216,7 @@ public final class Node implements AutoCloseable {
             config.peer().listen().toSocketAddress(),
             tls,
             NodeRuntime.RELEASE_LEVELS);
-    addResource(network);
+    addResource(network).loadProcesses(disk);
     CpuPressureSampler pressure =
         new CpuPressureSampler(Path.of("/proc"), Runtime.getRuntime()::availableProcessors);
     schedulePeriodically(() -> pressure.recordSample(System.nanoTime()));

@@ -39,6 +39,7 @@ final class Database implements AutoCloseable {
   private final NativeDatabase database;
   private final Compactor compactor;
   private final Quarantine quarantine;
+  private final FlushMarker flushMarker;
   private final Object flushLock = new Object();
   private volatile long flushedSequence;
 
@@ -47,12 +48,13 @@ final class Database implements AutoCloseable {
     compactor = new Compactor(database);
     quarantine = new Quarantine(directory);
     flushedSequence = database.callOnce(RocksDB::getLatestSequenceNumber);
+    flushMarker = new FlushMarker(directory);
+    flushMarker.writeSequence(flushedSequence);
   }
 
   static Database open(Path directory) {
     NativeDatabase database = NativeDatabase.open(directory);
     try {
-      database.verifyTableFiles();
       database.verifyIfMarkedCorrupt();
     } catch (RuntimeException e) {
       database.close();
@@ -172,6 +174,7 @@ final class Database implements AutoCloseable {
           options.setWaitForFlush(true).setAllowWriteStall(true);
           database.runUntilSpaceIsAvailable(rocks -> rocks.flush(options));
         }
+        flushMarker.writeSequence(includedSequence);
         flushedSequence = includedSequence;
         compactor.checkLevelZero();
       }

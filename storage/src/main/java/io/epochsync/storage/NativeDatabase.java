@@ -64,10 +64,27 @@ final class NativeDatabase implements AutoCloseable {
     if (Files.notExists(directory.resolve("CURRENT")) && !listTableFiles(directory).isEmpty()) {
       throw new CorruptStoreException(directory + " has table files but no CURRENT file", null);
     }
+    long flushedSequence = new FlushMarker(directory).readSequence();
+    if (Files.exists(directory.resolve("CURRENT")) || flushedSequence > 0) {
+      // RocksDB deletes each table file that its MANIFEST lacks, unless it is opened read-only.
+      try (NativeDatabase readOnly = openHandle(directory, true)) {
+        readOnly.verifyManifest(flushedSequence);
+        readOnly.verifyTableFiles();
+      }
+    }
+    return openHandle(directory, false);
+  }
+
+  private static NativeDatabase openHandle(Path directory, boolean isReadOnly) {
     Tuning tuning = new Tuning();
     try {
       return new NativeDatabase(
-          directory, tuning, RocksDB.open(tuning.getOptions(), directory.toString()));
+          directory,
+          tuning,
+          isReadOnly
+              ? RocksDB.openReadOnly(
+                  tuning.getOptions().setCreateIfMissing(false), directory.toString())
+              : RocksDB.open(tuning.getOptions(), directory.toString()));
     } catch (RocksDBException e) {
       tuning.close();
       throw isFileMissing(e)
@@ -88,11 +105,25 @@ final class NativeDatabase implements AutoCloseable {
     }
   }
 
+  private void verifyManifest(long flushedSequence) {
+    long sequence = callOnce(RocksDB::getLatestSequenceNumber);
+    if (sequence < flushedSequence) {
+      throw new CorruptStoreException(
+          "the MANIFEST file in "
+              + directory
+              + " is truncated: it ends at sequence number "
+              + sequence
+              + " instead of "
+              + flushedSequence,
+          null);
+    }
+  }
+
   /**
    * With a limit on open files, RocksDB opens only a few tables at the start, and fails when it
-   * first reads another one that is missing or truncated. No compaction may run.
+   * first reads another one that is missing or truncated.
    */
-  void verifyTableFiles() {
+  private void verifyTableFiles() {
     for (TableFile table : callOnce(Compactor::listFiles)) {
       Path file = directory.resolve(table.name());
       if (Files.notExists(file)) {

@@ -274,6 +274,27 @@ class RocksStoreTest extends StoreContract {
   }
 
   @Test
+  void reportsATruncatedManifestAndKeepsTheTableFiles() throws IOException {
+    writeRows(store, "a", "1");
+    store.sync();
+    Path manifest = directory.resolve(Files.readString(directory.resolve("CURRENT")).strip());
+    int earlierLength = (int) Files.size(manifest);
+    writeRows(store, "b", "2");
+    store.sync();
+    provider.close();
+    byte[] content = Files.readAllBytes(manifest);
+    List<Path> tableFiles = listFiles(".sst");
+    for (int length : new int[] {content.length * 15 / 100, earlierLength, earlierLength + 20}) {
+      Files.write(manifest, Arrays.copyOf(content, length));
+      assertThatThrownBy(this::openProvider).isInstanceOf(CorruptStoreException.class);
+      assertThat(listFiles(".sst")).containsExactlyInAnyOrderElementsOf(tableFiles);
+    }
+    Files.write(manifest, content);
+    openStore();
+    assertThat(readRows(store)).containsOnlyKeys("a", "b");
+  }
+
+  @Test
   void reportsEachMissingOrTruncatedTableAmongMany() throws IOException {
     int groupCount = 40;
     for (int group = 0; group < groupCount; group++) {

@@ -5,7 +5,10 @@ import io.epochsync.cluster.api.ClusterStatus;
 import io.epochsync.cluster.control.state.CacheContent;
 import io.epochsync.cluster.control.state.ClusterState;
 import io.epochsync.cluster.control.state.NodeRecord;
+import io.epochsync.cluster.control.state.StateCache;
 import io.epochsync.consensus.LevelRange;
+import io.epochsync.consensus.RestoreNames;
+import io.epochsync.consensus.log.LogInspection;
 import io.epochsync.consensus.runtime.Disk;
 import io.epochsync.consensus.runtime.MetadataFile;
 import io.epochsync.protocol.MalformedDataException;
@@ -16,8 +19,16 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
 
-/** Refuses a start with the wrong release or settings, before the node changes a file. */
+/**
+ * Refuses a start with the wrong release, settings or data directory, before the node changes a
+ * file.
+ */
 public final class StartupCheck {
+  /** Tells whether the local node's ID is in use at an address. It blocks. */
+  public interface NodeProbe {
+    boolean isNodeRunning(String address, long clusterId, RestoreNames names);
+  }
+
   private StartupCheck() {}
 
   /**
@@ -64,6 +75,47 @@ public final class StartupCheck {
                 + levels
                 + "; stop every node of that release first. No file was changed.");
       }
+    }
+  }
+
+  /**
+   * Refuses the directory of another node, and a copy of the directory of a node that still runs.
+   * Call it after {@link #checkRelease}. It blocks.
+   *
+   * @throws IOException if the node must not start
+   */
+  public static void checkIdentity(ClusterNodeConfig config, Disk disk, NodeProbe probe)
+      throws IOException {
+    requireOwner(
+        config, LogInspection.findOtherOwner(disk, config.nodeId()).orElse(config.nodeId()));
+    byte[] bytes = readCacheFile(disk);
+    if (bytes.length == 0) {
+      return;
+    }
+    CacheContent content = CacheContent.decode(bytes);
+    requireOwner(config, content.node());
+    ClusterState state = new ClusterState();
+    state.applyChanges(content.changes());
+    NodeRecord recorded = state.findNode(config.nodeId());
+    String address = recorded == null ? config.peerAddress() : recorded.descriptor().peerAddress();
+    if (!address.equals(config.peerAddress())
+        && probe.isNodeRunning(
+            address,
+            state.getSettings().clusterId(),
+            state.getHistory().getRestoreNames(config.restoreName()))) {
+      throw new IOException(
+          "the data directory is a copy of that of node "
+              + config.nodeId()
+              + ", which runs at "
+              + address
+              + "; stop that node, or give the copies of all nodes a new cluster.restoreName. No file was changed.");
+    }
+  }
+
+  private static void requireOwner(ClusterNodeConfig config, int ownerNode) throws IOException {
+    if (ownerNode != config.nodeId()) {
+      throw new IOException(
+          StateCache.describeOtherOwner(config.nodeId(), ownerNode) + ". No file was changed.");
     }
   }
 

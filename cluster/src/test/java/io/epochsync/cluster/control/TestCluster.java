@@ -17,6 +17,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** {@link TestNode}s on a simulated network, with a record of their acknowledged writes. */
 final class TestCluster {
@@ -57,6 +58,27 @@ final class TestCluster {
 
   /** Adds a machine with a new address, without starting it. */
   TestNode addNode(int nodeId, String zone, boolean isSpare) {
+    return addNode(nodeId, zone, isSpare, seeds, null);
+  }
+
+  /** Adds a machine with a copy of the disk of each node. Their seeds are the new machines. */
+  List<TestNode> addCopies(String restoreName) {
+    List<TestNode> originals = getNodes();
+    List<String> copySeeds =
+        IntStream.range(nodes.size(), 2 * nodes.size()).mapToObj(TestCluster::getAddress).toList();
+    for (TestNode original : originals) {
+      addNode(original.getId(), "zone-0", false, copySeeds, restoreName)
+          .restoreDisk(original.copyDisk());
+    }
+    return getNodes().subList(originals.size(), nodes.size());
+  }
+
+  TestNode addNode(
+      int nodeId,
+      String zone,
+      boolean isSpare,
+      List<String> nodeSeeds,
+      @Nullable String restoreName) {
     String address = getAddress(nodes.size());
     nodes.add(
         new TestNode(
@@ -66,10 +88,11 @@ final class TestCluster {
                 "http://" + address,
                 zone,
                 isSpare,
-                seeds,
+                nodeSeeds,
                 acknowledgedCounts.length,
                 replicationFactor,
                 0,
+                restoreName,
                 CONTROL,
                 CONSENSUS),
             network.addMachine(address)));

@@ -150,6 +150,10 @@ final class TestNode implements DataPlane {
     stores = copy.stores().copy();
   }
 
+  ClusterNodeConfig getConfig() {
+    return config;
+  }
+
   int getId() {
     return config.nodeId();
   }

@@ -53,6 +53,32 @@ final class LogRecovery {
         break;
       }
     }
+    int newestSegment = files.readNewestSegment();
+    if (newestSegment > 0
+        && !segmentSizes.containsKey(newestSegment)
+        && segmentSizes.higherKey(newestSegment) == null) {
+      throw new IOException(
+          "the write-ahead log file "
+              + SegmentFiles.getName(newestSegment)
+              + " is missing or unreadable. There is no other voter to recover from, so the files are left unchanged.");
+    }
+    List<Integer> incompleteGroups =
+        groups.values().stream()
+            .filter(log -> !log.isContiguous())
+            .map(GroupLog::getGroup)
+            .toList();
+    if (!incompleteGroups.isEmpty()) {
+      requireOtherCopies(
+          "the write-ahead log lacks entries of groups "
+              + incompleteGroups
+              + ", so a file before "
+              + SegmentFiles.getName(segments.getFirst())
+              + " is missing",
+          segments);
+      LOGGER.error(
+          "Groups {} have lost entries and must be rebuilt from their peers.", incompleteGroups);
+      incompleteGroups.forEach(groups::remove);
+    }
     for (int segment : segments.reversed()) {
       if (!segmentSizes.containsKey(segment)) {
         files.delete(segment);
@@ -63,13 +89,6 @@ final class LogRecovery {
       Disk.File file = files.open(segmentSizes.lastKey());
       file.truncate(segmentSizes.lastEntry().getValue());
       file.sync();
-    }
-    for (GroupLog log : List.copyOf(groups.values())) {
-      if (!log.isContiguous()) {
-        LOGGER.error(
-            "Group {} has lost entries and must be rebuilt from its peers.", log.getGroup());
-        groups.remove(log.getGroup());
-      }
     }
     return new Result(groups, segmentSizes);
   }

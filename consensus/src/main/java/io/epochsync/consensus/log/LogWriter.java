@@ -77,6 +77,7 @@ final class LogWriter {
   private volatile boolean isWriting;
   private volatile boolean isWriteBlocked;
   private volatile boolean isSpaceLow;
+  private volatile boolean hasSingleVoterGroup;
 
   /** {@code logsByShard} has each shard that awaits the sync, with its groups in the batch. */
   private record Batch(
@@ -114,7 +115,7 @@ final class LogWriter {
 
   /** Continues after {@code recovered}, and returns the location at which that ends. */
   synchronized long start(WriteAheadLog caller, LogRecovery.Result recovered) {
-    recovered.groups().forEach((group, log) -> savedStates.put(group, log.getSavedState()));
+    recovered.groups().values().forEach(log -> rememberState(log.getSavedState()));
     segmentSizes.putAll(recovered.segmentSizes());
     if (!segmentSizes.isEmpty()) {
       currentSegment = segmentSizes.lastKey();
@@ -141,7 +142,7 @@ final class LogWriter {
     }
     for (LogRecord content : records) {
       if (content instanceof LogRecord.GroupState state) {
-        savedStates.put(state.group(), state);
+        rememberState(state);
       }
       long location = getEndLocation();
       log.onAppended(content, location, writeRecord(content));
@@ -260,6 +261,13 @@ final class LogWriter {
     deleted.forEach(segmentSizes::remove);
   }
 
+  private void rememberState(LogRecord.GroupState state) {
+    savedStates.put(state.group(), state);
+    if (state.initialVoters().size() == 1) {
+      hasSingleVoterGroup = true;
+    }
+  }
+
   private long getEndLocation() {
     return SegmentFormat.toLocation(currentSegment, endOffset);
   }
@@ -336,7 +344,7 @@ final class LogWriter {
       SegmentFormat.sealBatch(batch.buffer(), batch.location());
       caller.runOrHalt(
           EventLoop.Priority.LOG_WRITE,
-          () -> files.writeBatch(batch.location(), batch.buffer()),
+          () -> files.writeBatch(batch.location(), batch.buffer(), hasSingleVoterGroup),
           isWritten -> finishWrite(caller, startMillis, isWritten));
     }
     started.notifyShards(caller, (_, logs) -> logs.forEach(GroupLog::onWriteStarted));

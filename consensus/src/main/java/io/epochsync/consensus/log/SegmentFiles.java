@@ -2,6 +2,7 @@ package io.epochsync.consensus.log;
 
 import io.epochsync.consensus.runtime.Disk;
 import io.epochsync.consensus.runtime.DiskFullException;
+import io.epochsync.consensus.runtime.MetadataFile;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -17,6 +18,7 @@ import java.util.concurrent.ConcurrentHashMap;
  */
 final class SegmentFiles {
   private static final String PREFIX = "wal-";
+  private static final String NEWEST_SEGMENT_FILE = "newest-log-file";
 
   /**
    * A sync that does not extend the file needs no file system journal commit, so zeros are written
@@ -37,6 +39,7 @@ final class SegmentFiles {
   private final int preallocationBytes;
   private final byte[] zeros;
   private int writtenSegment;
+  private int recordedSegment;
   private long allocatedBytes;
 
   SegmentFiles(Disk disk, int segmentBytes) {
@@ -50,6 +53,10 @@ final class SegmentFiles {
   }
 
   List<Integer> listSegments() throws IOException {
+    return listSegments(disk);
+  }
+
+  static List<Integer> listSegments(Disk disk) throws IOException {
     return disk.listFiles().stream()
         .filter(name -> name.matches(PREFIX + "[0-9]{10}"))
         .map(name -> Integer.valueOf(name.substring(PREFIX.length())))
@@ -68,8 +75,11 @@ final class SegmentFiles {
 
   /**
    * Writes and syncs {@code batch}. Returns false if there is no space; it can then be repeated.
+   *
+   * @param isOnlyCopy whether a group has no other voter, from which it would learn that the newest
+   *     segment is missing
    */
-  boolean writeBatch(long location, ByteBuf batch) throws IOException {
+  boolean writeBatch(long location, ByteBuf batch, boolean isOnlyCopy) throws IOException {
     int segment = SegmentFormat.getSegment(location);
     int offset = SegmentFormat.getOffset(location);
     int length = batch.writerIndex();
@@ -88,7 +98,18 @@ final class SegmentFiles {
       allocatedBytes = preallocate(file, offset + length);
     }
     file.sync();
+    if (isOnlyCopy && segment != recordedSegment) {
+      recordNewestSegment(segment);
+    }
     return true;
+  }
+
+  /** Returns the newest segment that is known to have held the only copy of a batch, or 0. */
+  int readNewestSegment() throws IOException {
+    return new MetadataFile(disk, NEWEST_SEGMENT_FILE)
+        .read()
+        .map(bytes -> ByteBuffer.wrap(bytes).getInt())
+        .orElse(0);
   }
 
   List<Entry> readEntries(long[] locations, int[] lengths) throws IOException {
@@ -114,6 +135,16 @@ final class SegmentFiles {
       file.close();
     }
     files.clear();
+  }
+
+  private void recordNewestSegment(int segment) throws IOException {
+    try {
+      new MetadataFile(disk, NEWEST_SEGMENT_FILE)
+          .write(ByteBuffer.allocate(Integer.BYTES).putInt(segment).array());
+      recordedSegment = segment;
+    } catch (DiskFullException e) {
+      // The log must be able to free space. The next batch repeats the write.
+    }
   }
 
   private long preallocate(Disk.File file, long offset) throws IOException {

@@ -16,13 +16,16 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One socket that carries frames: a length, the CRC32C of the content, and the content. An invalid
- * frame closes it. Owned by the event loop.
+ * frame closes it. The highest bit of the length marks a control frame, which has its own handler.
+ * Owned by the event loop.
  */
 final class Connection extends ByteToMessageDecoder {
   private static final int HEADER_BYTES = 8;
+  private static final int CONTROL_FLAG = Integer.MIN_VALUE;
 
   private final Channel channel;
   private Consumer<byte[]> frameHandler = _ -> {};
+  private Consumer<byte[]> controlHandler = _ -> {};
   private int maxFrameBytes;
   private @Nullable Throwable failure;
 
@@ -47,6 +50,14 @@ final class Connection extends ByteToMessageDecoder {
   void setFrameHandler(int maxBytes, Consumer<byte[]> handler) {
     maxFrameBytes = maxBytes;
     frameHandler = handler;
+  }
+
+  void setControlHandler(Consumer<byte[]> handler) {
+    controlHandler = handler;
+  }
+
+  void sendControlFrame(byte[] content) {
+    send(encodeFrame(content, content.length).setInt(0, content.length | CONTROL_FLAG));
   }
 
   /** Calls {@code listener} once the socket is closed, with the error that closed it, if any. */
@@ -93,8 +104,9 @@ final class Connection extends ByteToMessageDecoder {
     if (input.readableBytes() < HEADER_BYTES) {
       return;
     }
-    int length = input.getInt(input.readerIndex());
-    if (length < 0 || length > maxFrameBytes) {
+    int header = input.getInt(input.readerIndex());
+    int length = header & ~CONTROL_FLAG;
+    if (length > maxFrameBytes) {
       throw new MalformedRecordException(
           "a frame of "
               + length
@@ -109,7 +121,7 @@ final class Connection extends ByteToMessageDecoder {
       if (checksum != Checksums.computeCrc32c(content, 0, length)) {
         throw new MalformedRecordException("the checksum of a frame does not match");
       }
-      frameHandler.accept(content);
+      (header == length ? frameHandler : controlHandler).accept(content);
     }
   }
 }

@@ -1,9 +1,15 @@
 package io.epochsync.consensus.netty;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.epochsync.consensus.LevelRange;
+import io.epochsync.consensus.RestoreNames;
 import io.epochsync.consensus.log.Encoding;
 import io.epochsync.consensus.log.MalformedRecordException;
+import io.netty.buffer.ByteBuf;
+import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 
 /**
  * The first frame in each direction of a connection. A discovery connection has one only from the
@@ -12,21 +18,29 @@ import java.util.Objects;
  *
  * @param processId a random ID that changes when the sender restarts
  */
-record Handshake(Purpose purpose, long clusterId, int node, long processId, LevelRange levels) {
-  static final int MAX_BYTES = 256;
+record Handshake(
+    Purpose purpose,
+    long clusterId,
+    int node,
+    long processId,
+    LevelRange levels,
+    RestoreNames restoreNames) {
+  static final int MAX_BYTES = 1 << 20;
 
   /** The levels of format version 1, which has no field for them. */
   private static final LevelRange INITIAL_LEVELS = new LevelRange(1, 1);
 
   /** Discovery messages carry their own levels. */
-  static final Handshake DISCOVERY = new Handshake(Purpose.DISCOVERY, 0, 0, 0, INITIAL_LEVELS);
+  static final Handshake DISCOVERY =
+      new Handshake(Purpose.DISCOVERY, 0, 0, 0, INITIAL_LEVELS, RestoreNames.NONE);
 
   /** Every release replies to this with its handshake, and no cluster has the ID 0. */
-  static final Handshake PROBE = new Handshake(Purpose.MESSAGES, 0, 0, 0, INITIAL_LEVELS);
+  static final Handshake PROBE =
+      new Handshake(Purpose.MESSAGES, 0, 0, 0, INITIAL_LEVELS, RestoreNames.NONE);
 
   private static final int MAGIC = 0x45505359;
   private static final int INITIAL_FORMAT_VERSION = 1;
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
 
   /** What a connection carries. The ordinals are part of the wire format. */
   enum Purpose {
@@ -51,7 +65,8 @@ record Handshake(Purpose purpose, long clusterId, int node, long processId, Leve
                   input.readLong(),
                   version == INITIAL_FORMAT_VERSION
                       ? INITIAL_LEVELS
-                      : new LevelRange(input.readUnsignedByte(), input.readUnsignedByte()));
+                      : new LevelRange(input.readUnsignedByte(), input.readUnsignedByte()),
+                  version < FORMAT_VERSION ? RestoreNames.NONE : readRestoreNames(input));
           if (version > FORMAT_VERSION) {
             input.skipBytes(input.readableBytes());
           }
@@ -72,11 +87,39 @@ record Handshake(Purpose purpose, long clusterId, int node, long processId, Leve
               .writeLong(processId);
           if (!isInitial) {
             output.writeByte(levels.minimum()).writeByte(levels.maximum());
+            writeNames(output, Stream.ofNullable(restoreNames.configured()).toList());
+            writeNames(output, restoreNames.declared());
           }
         });
   }
 
   Handshake withPurpose(Purpose newPurpose) {
-    return new Handshake(newPurpose, clusterId, node, processId, levels);
+    return new Handshake(newPurpose, clusterId, node, processId, levels, restoreNames);
+  }
+
+  Handshake withRestoreNames(RestoreNames names) {
+    return new Handshake(purpose, clusterId, node, processId, levels, names);
+  }
+
+  /** Returns whether the sender runs as {@code otherNode} of that cluster and history. */
+  boolean isFromNode(long otherClusterId, int otherNode, RestoreNames otherNames) {
+    return clusterId == otherClusterId
+        && node == otherNode
+        && restoreNames.isCompatibleWith(otherNames);
+  }
+
+  private static RestoreNames readRestoreNames(ByteBuf input) {
+    return new RestoreNames(readNames(input).stream().findFirst().orElse(null), readNames(input));
+  }
+
+  private static List<String> readNames(ByteBuf input) {
+    return Stream.generate(() -> new String(Encoding.readBytes(input), UTF_8))
+        .limit(Encoding.readCount(input, Integer.BYTES))
+        .toList();
+  }
+
+  private static void writeNames(ByteBuf output, List<String> names) {
+    output.writeInt(names.size());
+    names.forEach(name -> Encoding.writeBytes(output, name.getBytes(UTF_8)));
   }
 }

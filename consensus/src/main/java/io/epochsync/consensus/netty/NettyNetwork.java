@@ -1,13 +1,17 @@
 package io.epochsync.consensus.netty;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.epochsync.consensus.LevelRange;
+import io.epochsync.consensus.RestoreNames;
 import io.epochsync.consensus.UnavailableException;
 import io.epochsync.consensus.log.MalformedRecordException;
 import io.epochsync.consensus.netty.Handshake.Purpose;
+import io.epochsync.consensus.runtime.Disk;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Failures;
+import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.consensus.runtime.Network;
 import io.netty.channel.Channel;
 import java.io.IOException;
@@ -17,6 +21,7 @@ import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -29,6 +34,10 @@ import org.slf4j.LoggerFactory;
  * The production {@link Network}: one TCP connection per pair of nodes that exchange messages, and
  * a second one for bulk transfers. No frame is sent before both sides have checked the other's
  * {@link Handshake}. Owned by the event loop, except where a method says otherwise.
+ *
+ * <p>A node ID has one process. A new one replaces the current one, unless another process responds
+ * at the node's address. The other of the two is fenced in the {@link ProcessRegistry}, and halts
+ * when it learns that.
  */
 public final class NettyNetwork implements Network, AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(NettyNetwork.class);
@@ -40,7 +49,9 @@ public final class NettyNetwork implements Network, AutoCloseable {
   private final Sockets sockets;
   private final DiscoveryTransport discovery;
   private final Map<Integer, Peer> peers = new HashMap<>();
+  private final ProcessRegistry processes = new ProcessRegistry();
   private final Channel serverChannel;
+  private Supplier<RestoreNames> restoreNames = () -> RestoreNames.NONE;
   private @Nullable Handshake identity;
   private @Nullable Receiver receiver;
   private long nextWarningMillis = Long.MIN_VALUE;
@@ -78,6 +89,14 @@ public final class NettyNetwork implements Network, AutoCloseable {
     return new NettyNetwork(loop, address, tls, levels);
   }
 
+  /**
+   * Stores the known processes in {@code disk}. It blocks. Call it before any task uses this
+   * network.
+   */
+  public void loadProcesses(Disk disk) {
+    processes.loadFile(loop, disk);
+  }
+
   /** Returns the bound address. Any thread may call this method. */
   public InetSocketAddress getLocalAddress() {
     return (InetSocketAddress) serverChannel.localAddress();
@@ -86,8 +105,19 @@ public final class NettyNetwork implements Network, AutoCloseable {
   @Override
   public void start(long clusterId, int localNode, Receiver frameReceiver) {
     identity =
-        new Handshake(Purpose.MESSAGES, clusterId, localNode, loop.getRandom().nextLong(), levels);
+        new Handshake(
+            Purpose.MESSAGES,
+            clusterId,
+            localNode,
+            loop.getRandom().nextLong(),
+            levels,
+            RestoreNames.NONE);
     receiver = frameReceiver;
+  }
+
+  @Override
+  public void setRestoreNames(Supplier<RestoreNames> names) {
+    restoreNames = names;
   }
 
   @Override
@@ -134,6 +164,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
         () -> {
           identity = null;
           serverChannel.close();
+          processes.close();
           List.copyOf(peers.keySet()).forEach(this::removeAddress);
         });
   }
@@ -176,22 +207,57 @@ public final class NettyNetwork implements Network, AutoCloseable {
       return;
     }
     Handshake local = requireIdentity();
-    // The reply precedes the check, so that both sides can log the cause of a refusal.
-    connection.send(local.withPurpose(remote.purpose()).encode());
+    byte[] reply = local.withPurpose(remote.purpose()).encode();
+    connection.setFrameHandler(0, _ -> connection.close());
     if (remote.equals(Handshake.PROBE)) {
-      connection.setFrameHandler(0, _ -> connection.close());
+      connection.send(reply);
       loop.schedule(HANDSHAKE_TIMEOUT_MILLIS, connection::close);
       return;
     }
-    requireCompatiblePeer(remote);
-    getPeer(remote.node()).addConnection(connection, remote, remote.node() < local.node());
+    try {
+      requireCompatiblePeer(remote);
+    } catch (MalformedRecordException refusal) {
+      connection.send(reply); // Both sides can then log the cause.
+      throw refusal;
+    }
+    getPeer(remote.node()).acceptConnection(connection, remote, reply);
+  }
+
+  /** Each connection carries a new fence before any further frame. */
+  private void addFences(List<ProcessRegistry.Fence> candidates) {
+    Handshake local = identity;
+    if (local != null
+        && candidates.stream().anyMatch(fence -> fence.processId() == local.processId())) {
+      loop.halt(
+          new IllegalStateException(
+              "another process runs or has run as node "
+                  + local.node()
+                  + " since this one started, so the peers refuse this one; run only one process with this nodeId"));
+      return;
+    }
+    List<ProcessRegistry.Fence> added = processes.addFences(candidates);
+    if (!added.isEmpty()) {
+      byte[] frame = ProcessRegistry.encodeFences(added);
+      List.copyOf(peers.values()).forEach(peer -> peer.applyFences(frame));
+    }
+  }
+
+  private void fenceProcess(long processId) {
+    addFences(List.of(processes.createFence(processId)));
+  }
+
+  private void sendFences(Connection connection) {
+    List<ProcessRegistry.Fence> fences = processes.getFences();
+    if (!fences.isEmpty()) {
+      connection.sendControlFrame(ProcessRegistry.encodeFences(fences));
+    }
   }
 
   private Handshake requireIdentity() {
     if (identity == null) {
       throw new UnavailableException("the network is not running");
     }
-    return identity;
+    return identity.withRestoreNames(restoreNames.get());
   }
 
   private void requireCompatiblePeer(Handshake remote) {
@@ -212,6 +278,10 @@ public final class NettyNetwork implements Network, AutoCloseable {
               + ", but this node supports "
               + levels);
     }
+    if (!remote.restoreNames().isCompatibleWith(local.restoreNames())) {
+      throw new MalformedRecordException(
+          local.restoreNames().describeMismatch(remote.restoreNames()));
+    }
     if (remote.node() == local.node()) {
       throw new MalformedRecordException("the peer has this node's ID " + local.node());
     }
@@ -220,9 +290,15 @@ public final class NettyNetwork implements Network, AutoCloseable {
   private void logFailure(String remoteAddress, Throwable cause) {
     boolean isProtocolError =
         cause instanceof MalformedRecordException || cause instanceof SSLException;
-    if (isProtocolError && loop.getMonotonicMillis() >= nextWarningMillis) {
+    if (isProtocolError) {
+      logRefusal(remoteAddress, String.valueOf(cause.getMessage()));
+    }
+  }
+
+  private void logRefusal(String remoteAddress, String reason) {
+    if (loop.getMonotonicMillis() >= nextWarningMillis) {
       nextWarningMillis = loop.getMonotonicMillis() + WARNING_INTERVAL_MILLIS;
-      LOGGER.warn("Closed the peer connection with {}: {}", remoteAddress, cause.getMessage());
+      LOGGER.warn("Closed the peer connection with {}: {}", remoteAddress, reason);
     }
   }
 
@@ -230,7 +306,6 @@ public final class NettyNetwork implements Network, AutoCloseable {
     final int node;
     final Map<Purpose, PeerLink> links = new EnumMap<>(Purpose.class);
     @Nullable String address;
-    long processId;
 
     Peer(int node) {
       this.node = node;
@@ -244,12 +319,93 @@ public final class NettyNetwork implements Network, AutoCloseable {
       links.values().forEach(PeerLink::closeConnections);
     }
 
-    void addConnection(Connection connection, Handshake remote, boolean isPreferred) {
-      if (remote.processId() != processId) {
-        // No frame of the peer's earlier process may follow one of its later process.
-        processId = remote.processId();
-        closeConnections();
+    void applyFences(byte[] frame) {
+      Long processId = processes.findCurrentProcess(node);
+      if (processId != null && processes.isFenced(processId)) {
+        closeConnections(); // That process learns of its fence when it dials again.
+      } else {
+        List.copyOf(links.values()).forEach(link -> link.sendControlFrame(frame));
       }
+    }
+
+    void acceptConnection(Connection connection, Handshake remote, byte[] reply) {
+      Long knownProcess = processes.findCurrentProcess(node);
+      Futures.onComplete(
+          loop,
+          isDuplicateProcess(remote),
+          isDuplicate -> {
+            if (identity == null
+                || !connection.getChannel().isOpen()
+                || isOutdated(remote, knownProcess)) {
+              connection.close();
+              return;
+            }
+            if (isDuplicate) {
+              fenceProcess(remote.processId());
+            }
+            connection.send(reply);
+            if (processes.isFenced(remote.processId())) {
+              logRefusal(
+                  String.valueOf(connection.getChannel().remoteAddress()), describeFencedProcess());
+              // An immediate close could discard the fences, which make that process halt.
+              connection.setFrameHandler(MAX_FRAME_BYTES, _ -> {});
+              sendFences(connection);
+              loop.schedule(HANDSHAKE_TIMEOUT_MILLIS, connection::close);
+            } else {
+              addConnection(connection, remote, node < requireIdentity().node());
+            }
+          },
+          loop::halt);
+    }
+
+    /**
+     * Returns whether {@code remote} is unknown, and another process responds at the node's
+     * address.
+     */
+    private CompletableFuture<Boolean> isDuplicateProcess(Handshake remote) {
+      if (address == null || isCurrentProcess(remote) || processes.isFenced(remote.processId())) {
+        return completedFuture(false);
+      }
+      return PeerProbe.requestHandshake(loop, sockets, address)
+          .thenApply(
+              reply ->
+                  reply
+                      .filter(
+                          other -> other.isFromNode(remote.clusterId(), node, restoreNames.get()))
+                      .map(Handshake::processId)
+                      .filter(other -> other != remote.processId() && !processes.isFenced(other))
+                      .isPresent());
+    }
+
+    private boolean isCurrentProcess(Handshake remote) {
+      return Objects.equals(processes.findCurrentProcess(node), remote.processId());
+    }
+
+    /**
+     * A third process that has replaced {@code knownProcess} during a handshake can be the later
+     * one.
+     */
+    private boolean isOutdated(Handshake remote, @Nullable Long knownProcess) {
+      return !isCurrentProcess(remote)
+          && !Objects.equals(processes.findCurrentProcess(node), knownProcess);
+    }
+
+    private String describeFencedProcess() {
+      return "another process runs or has run as node " + node + " since that one started";
+    }
+
+    private void addConnection(Connection connection, Handshake remote, boolean isPreferred) {
+      if (!isCurrentProcess(remote)) {
+        // No frame of the peer's earlier process may follow one of its later process.
+        Long earlierProcess = processes.findCurrentProcess(node);
+        if (earlierProcess != null) {
+          fenceProcess(earlierProcess);
+        }
+        closeConnections();
+        processes.setCurrentProcess(node, remote.processId());
+      }
+      sendFences(connection);
+      connection.setControlHandler(frame -> addFences(ProcessRegistry.decodeFences(frame)));
       Receiver target = requireNonNull(receiver);
       connection.setFrameHandler(
           MAX_FRAME_BYTES, frame -> loop.runOrHalt(() -> target.onFrame(node, frame)));
@@ -265,7 +421,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
               if (address == null || identity == null) {
                 return Failures.createUnavailable("node " + node + " has no address");
               }
-              Handshake local = identity.withPurpose(purpose);
+              Handshake local = requireIdentity().withPurpose(purpose);
               return sockets
                   .connect(address)
                   .thenCompose(connection -> exchangeHandshakes(connection, local));
@@ -281,6 +437,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
     }
 
     private CompletableFuture<Void> exchangeHandshakes(Connection connection, Handshake local) {
+      Long knownProcess = processes.findCurrentProcess(node);
       connection.send(local.encode());
       return awaitHandshake(
           connection,
@@ -289,6 +446,9 @@ public final class NettyNetwork implements Network, AutoCloseable {
             if (remote.node() != node) {
               throw new MalformedRecordException(
                   "the peer is node " + remote.node() + ", expected " + node);
+            }
+            if (processes.isFenced(remote.processId()) || isOutdated(remote, knownProcess)) {
+              throw new MalformedRecordException(describeFencedProcess());
             }
             addConnection(connection, remote, local.node() < node);
           });

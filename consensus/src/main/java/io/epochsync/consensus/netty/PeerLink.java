@@ -67,6 +67,10 @@ final class PeerLink {
     drainQueue(connection::send);
   }
 
+  void sendControlFrame(byte[] content) {
+    List.copyOf(connections).forEach(connection -> connection.sendControlFrame(content));
+  }
+
   void closeConnections() {
     List.copyOf(connections).forEach(Connection::close);
   }

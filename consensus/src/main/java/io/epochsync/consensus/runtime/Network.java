@@ -1,7 +1,9 @@
 package io.epochsync.consensus.runtime;
 
+import io.epochsync.consensus.RestoreNames;
 import io.epochsync.consensus.UnavailableException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * Frames between the nodes of one cluster. Connections open on demand. A frame can be lost,
@@ -35,6 +37,9 @@ public interface Network {
 
   /** Starts to exchange frames with nodes that have the same {@code clusterId}. Call it once. */
   void start(long clusterId, int localNode, Receiver receiver);
+
+  /** Refuses each peer that is incompatible with the value of {@code names} when it connects. */
+  void setRestoreNames(Supplier<RestoreNames> names);
 
   /** Sets or changes the address of {@code node}, as {@code host:port}. */
   void setAddress(int node, String address);

@@ -10,8 +10,10 @@ import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.FileDisk;
 import io.epochsync.consensus.runtime.Shard;
 import io.epochsync.consensus.simulated.Scheduler;
+import io.epochsync.consensus.simulated.SimulatedDisk;
 import io.epochsync.consensus.simulated.SimulatedMachine;
 import io.epochsync.consensus.simulated.SimulatedNetwork;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -23,6 +25,8 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class WriteAheadLogTest {
   private static final ConsensusConfig CONFIG =
@@ -81,6 +85,29 @@ final class WriteAheadLogTest {
     assertThat(recoverContent()).isIn(history).isNotEqualTo(history.getLast());
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 4})
+  void onlyCopyWithMissingSegmentIsRefusedUnchanged(int segment) throws IOException {
+    createLog(1, VOTERS.subList(0, 1));
+    while (wal.getCurrentSegment() < 4) {
+      changeLog(false);
+    }
+    await(wal.awaitSync());
+    machine.killProcess();
+    SimulatedDisk disk = machine.getDisk();
+    disk.renameFile(SegmentFiles.getName(segment), "moved");
+    List<String> names = disk.listFiles();
+    machine.startProcess();
+    CompletableFuture<WriteAheadLog> opening = openLog(machine.getLoop(), disk);
+    scheduler.runUntil("the log is read", 60_000, opening::isDone);
+    assertThat(opening.exceptionNow()).hasMessageContaining("the files are left unchanged");
+    assertThat(disk.listFiles()).isEqualTo(names);
+
+    machine.killProcess();
+    disk.renameFile("moved", SegmentFiles.getName(segment));
+    assertThat(recoverContent()).isEqualTo(history.getLast());
+  }
+
   /** On a full disk, checkpoints block their threads until the log has released space. */
   @Test
   void deletesSegmentsWhileEveryMaintenanceThreadIsBlocked(@TempDir Path directory)
@@ -110,11 +137,15 @@ final class WriteAheadLogTest {
   }
 
   private void createLog(long seed) {
+    createLog(seed, VOTERS);
+  }
+
+  private void createLog(long seed, List<Member> voters) {
     scheduler = new Scheduler(seed);
     random = scheduler.createRandom();
     machine = new SimulatedNetwork(scheduler).addMachine("node:1");
     openLog();
-    wal.createGroup(0, VOTERS.getFirst(), VOTERS);
+    wal.createGroup(0, voters.getFirst(), voters);
     await(wal.awaitSync());
     history.clear();
     history.add(new Content(0, 0, List.of()));

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochsync.consensus.LevelRange;
+import io.epochsync.consensus.RestoreNames;
 import io.epochsync.consensus.log.RandomValues;
+import io.epochsync.consensus.runtime.FileDisk;
 import io.epochsync.consensus.runtime.Network;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -14,6 +16,8 @@ import io.netty.pkitesting.X509Bundle;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -29,6 +33,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 final class NettyNetworkTest {
@@ -36,7 +41,8 @@ final class NettyNetworkTest {
   private static final LevelRange LEVELS = new LevelRange(2, 3);
   private static final byte[] FRAME = {1, 2, 3};
   private static final byte[] HANDSHAKE =
-      new Handshake(Handshake.Purpose.MESSAGES, CLUSTER_ID, 1, 1, LEVELS).encode();
+      new Handshake(Handshake.Purpose.MESSAGES, CLUSTER_ID, 1, 1, LEVELS, RestoreNames.NONE)
+          .encode();
 
   private final List<Node> nodes = new ArrayList<>();
 
@@ -132,11 +138,80 @@ final class NettyNetworkTest {
         Socket later =
             connectAsPeer(
                 receiver,
-                new Handshake(Handshake.Purpose.MESSAGES, CLUSTER_ID, 1, 2, LEVELS).encode())) {
+                new Handshake(
+                        Handshake.Purpose.MESSAGES, CLUSTER_ID, 1, 2, LEVELS, RestoreNames.NONE)
+                    .encode())) {
       assertThat(earlier.getInputStream().read()).isEqualTo(-1);
       later.getOutputStream().write(encodeFrame(FRAME));
       assertThat(receiver.frames.take()).isEqualTo(FRAME);
     }
+  }
+
+  @Test
+  void connectsOnlyNodesThatKnowEachOthersRestoreName() throws Exception {
+    Node original = new Node(CLUSTER_ID, 0, null).setRestoreNames("first", "first");
+    Node copy = new Node(CLUSTER_ID, 1, null).setRestoreNames("drill", "first");
+    assertUndeliverable(copy, original);
+    assertUndeliverable(original, copy);
+
+    new Node(CLUSTER_ID, 2, null).setRestoreNames(null, "first", "drill").sendFrame(copy, FRAME);
+    assertThat(copy.frames.take()).isEqualTo(FRAME);
+  }
+
+  @Test
+  void secondProcessHaltsWhileTheFirstRespondsAtTheNodesAddress() throws Exception {
+    Node receiver = new Node(CLUSTER_ID, 0, null);
+    Node first = new Node(CLUSTER_ID, 1, null);
+    receiver.sendFrame(first, FRAME);
+    first.frames.take();
+
+    assertFenced(new Node(CLUSTER_ID, 1, null), receiver);
+    first.sendFrame(receiver, FRAME);
+    assertThat(receiver.frames.take()).isEqualTo(FRAME);
+  }
+
+  @Test
+  void replacedProcessIsRefusedByNodeThatHasNotSeenItsReplacement() throws Exception {
+    Node witness = new Node(CLUSTER_ID, 0, null);
+    Node other = new Node(CLUSTER_ID, 2, null);
+    witness.sendFrame(other, FRAME);
+    other.frames.take();
+    Node replaced = new Node(CLUSTER_ID, 1, null);
+    connectAsPeer(witness, replaced.requestHandshake()).close();
+    new Node(CLUSTER_ID, 1, null).sendFrame(witness, FRAME);
+    witness.frames.take();
+    witness.sendFrame(other, FRAME);
+    other.frames.take();
+
+    assertFenced(replaced, other);
+  }
+
+  @Test
+  void nodeRemembersTheProcessOfAPeerAcrossItsRestart(@TempDir Path directory) throws Exception {
+    Node replaced = new Node(CLUSTER_ID, 1, null);
+    Node beforeRestart = new Node(CLUSTER_ID, 0, null).loadProcesses(directory);
+    connectAsPeer(beforeRestart, replaced.requestHandshake()).close();
+    while (Files.notExists(directory.resolve("peer-processes"))) {
+      Thread.sleep(10);
+    }
+    beforeRestart.loop.close();
+    Node restarted = new Node(CLUSTER_ID, 0, null).loadProcesses(directory);
+    new Node(CLUSTER_ID, 1, null).sendFrame(restarted, FRAME);
+    restarted.frames.take();
+
+    assertFenced(replaced, restarted);
+    restarted.loop.close();
+  }
+
+  @Test
+  void probeFindsOnlyTheNodeOfTheSameHistory() throws Exception {
+    String address = new Node(CLUSTER_ID, 1, null).getAddress();
+    assertThat(PeerProbe.isNodeRunning(address, CLUSTER_ID, 1, RestoreNames.NONE, null)).isTrue();
+    assertThat(PeerProbe.isNodeRunning(address, CLUSTER_ID, 2, RestoreNames.NONE, null)).isFalse();
+    assertThat(
+            PeerProbe.isNodeRunning(
+                address, CLUSTER_ID, 1, new RestoreNames("drill", List.of()), null))
+        .isFalse();
   }
 
   @Test
@@ -197,7 +272,7 @@ final class NettyNetworkTest {
   @Test
   void handshakeParserAcceptsLaterVersionAndSurvivesMutations() {
     byte[] newer = Arrays.copyOf(HANDSHAKE, HANDSHAKE.length + 4);
-    newer[5] = 3;
+    newer[5] = 4;
     assertThat(Handshake.decode(newer).levels()).isEqualTo(LEVELS);
     LongStream.range(0, 50)
         .forEach(seed -> new RandomValues(seed).fuzzParser(HANDSHAKE, Handshake::decode));
@@ -206,6 +281,13 @@ final class NettyNetworkTest {
   private static void assertUndeliverable(Node sender, Node receiver) {
     sender.sendFrame(receiver, FRAME);
     assertThat(sender.failedNode.join()).isEqualTo(receiver.id);
+    assertThat(receiver.frames).isEmpty();
+  }
+
+  private static void assertFenced(Node sender, Node receiver) {
+    sender.sendFrame(receiver, FRAME);
+    assertThatThrownBy(sender.failedNode::join)
+        .hasMessageContaining("another process runs or has run as node " + sender.id);
     assertThat(receiver.frames).isEmpty();
   }
 
@@ -268,6 +350,31 @@ final class NettyNetworkTest {
 
     String getAddress() {
       return "127.0.0.1:" + network.getLocalAddress().getPort();
+    }
+
+    Node setRestoreNames(String configured, String... declared) {
+      CompletableFuture.runAsync(
+              () -> network.setRestoreNames(() -> new RestoreNames(configured, List.of(declared))),
+              loop::execute)
+          .join();
+      return this;
+    }
+
+    Node loadProcesses(Path directory) throws IOException {
+      FileDisk disk = new FileDisk(directory);
+      CompletableFuture.runAsync(() -> network.loadProcesses(disk), loop::execute).join();
+      return this;
+    }
+
+    /** Returns the handshake with which this process would open a connection. */
+    byte[] requestHandshake() {
+      return CompletableFuture.supplyAsync(
+              () -> PeerProbe.requestHandshake(loop, new Sockets(loop, null), getAddress()),
+              loop::execute)
+          .join()
+          .join()
+          .orElseThrow()
+          .encode();
     }
 
     void sendFrame(Node target, byte[] frame) {

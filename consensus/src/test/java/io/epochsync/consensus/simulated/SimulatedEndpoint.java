@@ -2,6 +2,7 @@ package io.epochsync.consensus.simulated;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.epochsync.consensus.RestoreNames;
 import io.epochsync.consensus.UnavailableException;
 import io.epochsync.consensus.runtime.Network;
 import java.util.Arrays;
@@ -10,6 +11,7 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** The {@link Network} of one simulated process. */
 final class SimulatedEndpoint implements Network {
@@ -23,6 +25,7 @@ final class SimulatedEndpoint implements Network {
   private final Map<Integer, String> addresses = new HashMap<>();
   private final Map<Integer, Integer> latestProcessIds = new HashMap<>();
   private final Set<SimulatedEndpoint> connectedPeers = new LinkedHashSet<>();
+  private Supplier<RestoreNames> restoreNames = () -> RestoreNames.NONE;
   private long clusterId;
   private int localNode;
   private Receiver receiver;
@@ -44,6 +47,11 @@ final class SimulatedEndpoint implements Network {
     this.clusterId = clusterId;
     this.localNode = localNode;
     this.receiver = receiver;
+  }
+
+  @Override
+  public void setRestoreNames(Supplier<RestoreNames> names) {
+    restoreNames = names;
   }
 
   @Override
@@ -132,6 +140,7 @@ final class SimulatedEndpoint implements Network {
     if (isRefused
         || peer.receiver == null
         || peer.clusterId != clusterId
+        || !peer.restoreNames.get().isCompatibleWith(restoreNames.get())
         || peer.localNode != targetNode) {
       network.sendPacket(target, machine, () -> reportFailure(targetNode, isRefused));
     } else if (peer.latestProcessIds.merge(localNode, processId, Math::max) == processId) {

@@ -81,6 +81,7 @@ public record NodeConfig(
         cluster.restoreDataId() == null
             ? 0
             : HexFormat.fromHexDigitsToLong(cluster.restoreDataId()),
+        cluster.restoreName(),
         control,
         consensus);
   }

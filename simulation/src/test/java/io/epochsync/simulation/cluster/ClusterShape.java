@@ -82,6 +82,7 @@ public record ClusterShape(
         partitionCount,
         replicationFactor,
         restoreDataId,
+        /* restoreName= */ null,
         ControlConfig.DEFAULT.withReplacementTimeoutMillis(replacementTimeoutMillis),
         new ConsensusConfig(
             ConsensusConfig.DEFAULT.heartbeatMillis(),

@@ -3,8 +3,10 @@ package io.epochsync.cluster.control.discovery;
 import io.epochsync.cluster.control.state.NodeDescriptor;
 import io.epochsync.cluster.control.state.StateCache;
 import io.epochsync.consensus.LevelRange;
+import io.epochsync.consensus.RestoreNames;
 import io.epochsync.protocol.ByteReader;
 import io.epochsync.protocol.ByteWriter;
+import java.util.stream.Stream;
 
 /**
  * What each side of a discovery exchange says about itself.
@@ -26,7 +28,8 @@ record Announcement(
     int partitionCount,
     int replicationFactor,
     byte[] changes,
-    long restoreDataId) {
+    long restoreDataId,
+    RestoreNames restoreNames) {
   static final long NO_CLUSTER = 0;
   private static final int FORMAT_VERSION = 2;
 
@@ -42,7 +45,11 @@ record Announcement(
         reader.readVarintAsInt(),
         reader.readVarintAsInt(),
         reader.readBytes(),
-        reader.hasRemaining() ? reader.readLong() : 0);
+        reader.hasRemaining() ? reader.readLong() : 0,
+        reader.hasRemaining()
+            ? new RestoreNames(
+                reader.readStrings().stream().findFirst().orElse(null), reader.readStrings())
+            : RestoreNames.NONE);
   }
 
   boolean isMember() {
@@ -62,6 +69,8 @@ record Announcement(
         .writeVarint(replicationFactor)
         .writeBytes(changes)
         .writeLong(restoreDataId)
+        .writeStrings(Stream.ofNullable(restoreNames.configured()).toList())
+        .writeStrings(restoreNames.declared())
         .toByteArray();
   }
 }

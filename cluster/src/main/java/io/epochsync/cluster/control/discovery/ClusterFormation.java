@@ -139,6 +139,14 @@ public final class ClusterFormation {
   }
 
   private void adoptState(Announcement member) {
+    if (!member.restoreNames().containsName(config.restoreName())) {
+      scheduleRound(
+          "this node does not join the seed at "
+              + member.descriptor().peerAddress()
+              + ": "
+              + discovery.getRestoreNames().describeMismatch(member.restoreNames()));
+      return;
+    }
     ClusterState state = new ClusterState();
     state.applyChanges(member.changes());
     state.requireSupportedLevel(cache.getSupportedLevels());

@@ -9,6 +9,7 @@ import io.epochsync.cluster.control.state.ClusterState;
 import io.epochsync.cluster.control.state.NodeDescriptor;
 import io.epochsync.cluster.control.state.NodeRecord;
 import io.epochsync.cluster.control.state.StateCache;
+import io.epochsync.consensus.RestoreNames;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.consensus.runtime.Network;
@@ -48,6 +49,7 @@ public final class Discovery {
     this.cache = cache;
     state = cache.getState();
     seedIndex = config.nodeId();
+    network.setRestoreNames(this::getRestoreNames);
     network.setDiscoveryHandler(
         request ->
             completedFuture(request)
@@ -73,6 +75,10 @@ public final class Discovery {
     }
   }
 
+  RestoreNames getRestoreNames() {
+    return state.getHistory().getRestoreNames(config.restoreName());
+  }
+
   String getNextSeed() {
     return config.seeds().get(Math.floorMod(++seedIndex, config.seeds().size()));
   }
@@ -88,20 +94,28 @@ public final class Discovery {
         loop,
         exchangeAnnouncements(address),
         peer -> {
-          if (peer.clusterId() == getClusterId()) {
+          if (isSameHistory(peer)) {
             cache.applyChanges(peer.changes());
             setAddress(peer.descriptor());
           } else if (peer.isMember() && foreignAddresses.add(address)) {
             LOGGER.warn(
-                "Node {} ignores {}, which belongs to another cluster", config.nodeId(), address);
+                "Node {} ignores {}: {}",
+                config.nodeId(),
+                address,
+                peer.clusterId() == getClusterId()
+                    ? getRestoreNames().describeMismatch(peer.restoreNames())
+                    : "it belongs to another cluster");
           }
         },
         _ -> {});
   }
 
   private CompletableFuture<Announcement> handleRequest(Announcement peer) {
-    if (getClusterId() == Announcement.NO_CLUSTER
-        || (peer.isMember() && peer.clusterId() != getClusterId())) {
+    boolean isAccepted =
+        peer.isMember()
+            ? isSameHistory(peer)
+            : getRestoreNames().containsName(peer.restoreNames().configured());
+    if (getClusterId() == Announcement.NO_CLUSTER || !isAccepted) {
       return completedFuture(createAnnouncement(new byte[0]));
     }
     CompletableFuture<Void> registration = completedFuture(null);
@@ -116,6 +130,11 @@ public final class Discovery {
     }
     return registration.handle(
         (_, _) -> createAnnouncement(state.encodeChanges(peer.stateVersion())));
+  }
+
+  private boolean isSameHistory(Announcement peer) {
+    return peer.clusterId() == getClusterId()
+        && peer.restoreNames().isCompatibleWith(getRestoreNames());
   }
 
   /** A cluster is announced only once it is durable, so that its creator cannot create another. */
@@ -135,7 +154,8 @@ public final class Discovery {
         config.partitionCount(),
         config.replicationFactor(),
         changes,
-        config.restoreDataId());
+        config.restoreDataId(),
+        getRestoreNames());
   }
 
   /** Copies only changed records, because a node can have announced a newer address directly. */

@@ -1,5 +1,6 @@
 package io.epochsync.cluster.control.state;
 
+import io.epochsync.consensus.RestoreNames;
 import io.epochsync.core.model.Lists;
 import io.epochsync.core.model.RecordCodec;
 import io.epochsync.protocol.ApiException;
@@ -54,6 +55,13 @@ public record HistoryRecord(List<Restore> restores, boolean isClosed) implements
 
   public boolean hasRestore(String name) {
     return restores.stream().anyMatch(restore -> restore.name.equals(name));
+  }
+
+  /**
+   * Returns the names of a node with this record, whose configuration has {@code configuredName}.
+   */
+  public RestoreNames getRestoreNames(@Nullable String configuredName) {
+    return new RestoreNames(configuredName, restores.stream().map(Restore::name).toList());
   }
 
   /** Returns the restore that has ended the history {@code id}, or null if none is known. */

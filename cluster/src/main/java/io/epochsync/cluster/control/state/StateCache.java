@@ -2,10 +2,14 @@ package io.epochsync.cluster.control.state;
 
 import io.epochsync.cluster.NodeRuntime;
 import io.epochsync.consensus.LevelRange;
+import io.epochsync.consensus.log.LogInspection;
+import io.epochsync.consensus.runtime.Disk;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.consensus.runtime.Shard;
 import io.epochsync.consensus.runtime.StateFile;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -65,11 +69,13 @@ public final class StateCache {
                 content.damage());
             continuation.accept(cache);
           } else {
-            cache.erasureRecord.markDirectoryNew();
-            cache.diskId = cache.loop.getRandom().nextLong(1, Long.MAX_VALUE);
-            cache.saveAndContinue(continuation);
+            cache.createFile(runtime.disk(), continuation);
           }
         });
+  }
+
+  public static String describeOtherOwner(int localNode, int ownerNode) {
+    return "nodeId is " + localNode + ", but the data directory belongs to node " + ownerNode;
   }
 
   /** Returns the live copy. Change it only through {@link #applyChanges}. */
@@ -163,6 +169,29 @@ public final class StateCache {
     return CompletableFuture.allOf(file.close(), erasureRecord.close());
   }
 
+  /**
+   * A directory with a log is not new: a cluster that it helped to create would delete its
+   * replicas.
+   */
+  private void createFile(Disk disk, Consumer<StateCache> continuation) {
+    loop.runInBackground(
+        EventLoop.Priority.MAINTENANCE,
+        () -> {
+          try {
+            return LogInspection.hasSegments(disk);
+          } catch (IOException error) {
+            throw new UncheckedIOException("cannot list the write-ahead log", error);
+          }
+        },
+        hasLog -> {
+          if (!hasLog) {
+            erasureRecord.markDirectoryNew();
+            diskId = loop.getRandom().nextLong(1, Long.MAX_VALUE);
+          }
+          saveAndContinue(continuation);
+        });
+  }
+
   private void saveAndContinue(Consumer<StateCache> continuation) {
     Futures.continueOnLoop(loop, saveFile(), _ -> continuation.accept(this), loop::halt);
   }
@@ -174,8 +203,7 @@ public final class StateCache {
 
   private void restoreContent(CacheContent content) {
     if (content.node() != localNode) {
-      throw new IllegalStateException(
-          "nodeId is " + localNode + ", but the data directory belongs to node " + content.node());
+      throw new IllegalStateException(describeOtherOwner(localNode, content.node()));
     }
     diskId = content.diskId();
     state.applyChanges(content.changes());
