@@ -38,6 +38,9 @@ public interface ClusterView {
   /** Returns the nodes that hold {@code partition}, starting with its last known leader. */
   List<Integer> getReplicaNodes(int partition);
 
+  /** Returns whether this node can have rows of {@code partition}, which this shard must own. */
+  boolean hasLocalStore(int partition);
+
   /** Returns the nodes whose replicas of {@code partition} vote. */
   List<Integer> getVoterNodes(int partition);
 

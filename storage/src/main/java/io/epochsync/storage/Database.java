@@ -37,6 +37,7 @@ final class Database implements AutoCloseable {
   }
 
   private final NativeDatabase database;
+  private final Path directory;
   private final Compactor compactor;
   private final Quarantine quarantine;
   private final FlushMarker flushMarker;
@@ -45,6 +46,7 @@ final class Database implements AutoCloseable {
 
   private Database(NativeDatabase database, Path directory) {
     this.database = database;
+    this.directory = directory;
     compactor = new Compactor(database);
     quarantine = new Quarantine(directory);
     flushedSequence = database.callOnce(RocksDB::getLatestSequenceNumber);
@@ -200,6 +202,10 @@ final class Database implements AutoCloseable {
   /** Returns RocksDB's sequence number of the newest write. */
   long getLastSequence() {
     return database.callOnce(RocksDB::getLatestSequenceNumber);
+  }
+
+  Path getDirectory() {
+    return directory;
   }
 
   boolean isOpen() {

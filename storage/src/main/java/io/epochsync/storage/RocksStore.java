@@ -4,8 +4,8 @@ import io.epochsync.core.store.RowBatch;
 import io.epochsync.core.store.RowChunk;
 import io.epochsync.core.store.Store;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +20,7 @@ final class RocksStore implements Store {
   private final Database database;
   private final int groupId;
   private final Object writeLock = new Object();
-  private final List<RowExport> openExports = new ArrayList<>();
+  private final List<RowExport> openExports = new CopyOnWriteArrayList<>();
   private int lastAllocatedGeneration;
   private volatile long lastSequence;
 
@@ -111,10 +111,8 @@ final class RocksStore implements Store {
 
       @Override
       public void close() {
-        synchronized (writeLock) {
-          export.fail("it is closed");
-          openExports.remove(export);
-        }
+        export.fail("it is closed");
+        openExports.remove(export);
       }
     };
   }
@@ -153,6 +151,7 @@ final class RocksStore implements Store {
   private final class GenerationImport implements Import {
     private final int generation;
     private final byte[] importPrefix;
+    private final RowChunk.Reader reader = new RowChunk.Reader();
     private boolean finished;
 
     GenerationImport(int generation) {
@@ -163,7 +162,7 @@ final class RocksStore implements Store {
     @Override
     public void writeChunk(byte[] chunk) {
       RowBatch batch = new RowBatch();
-      RowChunk.visitRows(chunk, batch::put);
+      reader.visitRows(chunk, batch::put);
       synchronized (writeLock) {
         checkUnfinished();
         database.writeRows(importPrefix, batch);

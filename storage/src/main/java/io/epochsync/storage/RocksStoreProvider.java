@@ -10,6 +10,8 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,8 +43,7 @@ public final class RocksStoreProvider implements StoreProvider {
   public static RocksStoreProvider open(Path directory) {
     RocksStoreProvider provider = new RocksStoreProvider(Database.open(directory));
     try {
-      provider.deleteUnusedGenerations(Keys.ROW_TABLE);
-      provider.deleteUnusedGenerations(Keys.SHORT_LIVED_ROW_TABLE);
+      provider.deleteUnusedGenerations();
       provider.finishInterruptedDestroys();
     } catch (RuntimeException e) {
       provider.close();
@@ -71,6 +72,11 @@ public final class RocksStoreProvider implements StoreProvider {
       database.checkOpen();
       return stores.computeIfAbsent(groupId, _ -> new RocksStore(database, groupId));
     }
+  }
+
+  @Override
+  public Set<Integer> listGroups() {
+    return listRowPrefixes().stream().map(Keys::decodeGroupId).collect(Collectors.toSet());
   }
 
   @Override
@@ -106,18 +112,27 @@ public final class RocksStoreProvider implements StoreProvider {
     }
   }
 
-  /** Deletes what an interrupted import left, with one seek per generation that has rows. */
-  private void deleteUnusedGenerations(byte table) {
-    List<byte[]> keys = readKeys(new byte[] {table}, 1);
-    while (!keys.isEmpty()) {
-      int groupId = Keys.decodeGroupId(keys.getFirst());
-      int generation = Keys.decodeGeneration(keys.getFirst());
-      byte[] prefix = Arrays.copyOf(keys.getFirst(), Keys.ROW_PREFIX_LENGTH);
-      if (generation != RocksStore.readGeneration(database, groupId)) {
+  /** Deletes what an interrupted import left. */
+  private void deleteUnusedGenerations() {
+    for (byte[] prefix : listRowPrefixes()) {
+      if (Keys.decodeGeneration(prefix)
+          != RocksStore.readGeneration(database, Keys.decodeGroupId(prefix))) {
         database.deleteRows(prefix);
       }
-      keys = readKeys(Keys.computePrefixEnd(prefix), 1);
     }
+  }
+
+  /** Returns the key prefix of each generation that has rows, with one seek for each. */
+  private List<byte[]> listRowPrefixes() {
+    List<byte[]> prefixes = new ArrayList<>();
+    for (byte table : new byte[] {Keys.ROW_TABLE, Keys.SHORT_LIVED_ROW_TABLE}) {
+      List<byte[]> keys = readKeys(new byte[] {table}, 1);
+      while (!keys.isEmpty()) {
+        prefixes.add(Arrays.copyOf(keys.getFirst(), Keys.ROW_PREFIX_LENGTH));
+        keys = readKeys(Keys.computePrefixEnd(prefixes.getLast()), 1);
+      }
+    }
+    return prefixes;
   }
 
   /** Returns up to {@code maxCount} keys from {@code startKey} to the end of its table. */

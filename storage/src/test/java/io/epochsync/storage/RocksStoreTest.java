@@ -4,9 +4,11 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.epochsync.core.store.CorruptStoreException;
+import io.epochsync.core.store.RowChunk;
 import io.epochsync.core.store.Store;
 import io.epochsync.core.store.StoreContract;
 import io.epochsync.core.store.StoreProvider;
@@ -26,6 +28,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -251,6 +254,22 @@ class RocksStoreTest extends StoreContract {
   }
 
   @Test
+  void exportOutlastsMoreOverwrittenRowsThanASmallHeapHolds() {
+    String value = "x".repeat(1 << 20);
+    int rowCount = 260;
+    IntStream.range(0, rowCount).forEach(index -> writeRows(store, "key" + index, value));
+    List<Integer> lengths = new ArrayList<>();
+    try (Store.Export export = store.openExport()) {
+      IntStream.range(0, rowCount).forEach(index -> writeRows(store, "key" + index, null));
+      assertThat(listFiles("")).noneMatch(file -> file.toString().contains("spill"));
+      for (byte[] chunk = export.readChunk(); chunk.length > 0; chunk = export.readChunk()) {
+        RowChunk.visitRows(chunk, (_, row) -> lengths.add(row.length));
+      }
+    }
+    assertThat(lengths).hasSize(rowCount).containsOnly(value.length());
+  }
+
+  @Test
   void reportsAMissingFile() throws IOException {
     writeRows(store, "a", "1");
     store.sync();
@@ -277,20 +296,23 @@ class RocksStoreTest extends StoreContract {
   void reportsATruncatedManifestAndKeepsTheTableFiles() throws IOException {
     writeRows(store, "a", "1");
     store.sync();
-    Path manifest = directory.resolve(Files.readString(directory.resolve("CURRENT")).strip());
-    int earlierLength = (int) Files.size(manifest);
     writeRows(store, "b", "2");
     store.sync();
     provider.close();
+    Path manifest = directory.resolve(Files.readString(directory.resolve("CURRENT")).strip());
     byte[] content = Files.readAllBytes(manifest);
     List<Path> tableFiles = listFiles(".sst");
-    for (int length : new int[] {content.length * 15 / 100, earlierLength, earlierLength + 20}) {
-      Files.write(manifest, Arrays.copyOf(content, length));
-      assertThatThrownBy(this::openProvider).isInstanceOf(CorruptStoreException.class);
+    // The last record, which follows that of the flush, lists no file.
+    for (int length = 0; ; length += 11) {
+      Files.write(manifest, Arrays.copyOf(content, Math.min(length, content.length)));
+      Throwable refusal = catchThrowable(this::openStore);
+      if (refusal == null) {
+        break;
+      }
+      assertThat(length).isLessThan(content.length);
+      assertThat(refusal).isInstanceOf(CorruptStoreException.class);
       assertThat(listFiles(".sst")).containsExactlyInAnyOrderElementsOf(tableFiles);
     }
-    Files.write(manifest, content);
-    openStore();
     assertThat(readRows(store)).containsOnlyKeys("a", "b");
   }
 

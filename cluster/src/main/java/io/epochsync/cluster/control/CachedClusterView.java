@@ -124,6 +124,11 @@ final class CachedClusterView implements ClusterView {
   }
 
   @Override
+  public boolean hasLocalStore(int partition) {
+    return replicas.hasStore(partition);
+  }
+
+  @Override
   public List<Integer> getReplicaNodes(int partition) {
     int knownLeader = replicas.getLeaderNode(partition);
     int leader = knownLeader == RaftGroup.NO_LEADER ? leaderHints[partition] : knownLeader;

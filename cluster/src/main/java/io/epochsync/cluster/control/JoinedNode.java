@@ -22,6 +22,7 @@ import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.consensus.runtime.Shard;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
@@ -96,7 +97,10 @@ public final class JoinedNode {
             context.config().consensus(),
             state.getSettings().clusterId(),
             localNode)
-        .thenCompose(hosts -> createShards(context, main, hosts));
+        .thenCompose(
+            hosts ->
+                listStoredPartitions(runtime)
+                    .thenCompose(partitions -> createShards(context, main, hosts, partitions)));
   }
 
   /** Opens the node's replicas and starts its heartbeats. */
@@ -141,8 +145,17 @@ public final class JoinedNode {
         .toList();
   }
 
+  private static CompletableFuture<Set<Integer>> listStoredPartitions(NodeRuntime runtime) {
+    CompletableFuture<Set<Integer>> result = new CompletableFuture<>();
+    runtime
+        .getMainLoop()
+        .runInBackground(
+            EventLoop.Priority.MAINTENANCE, runtime.stores()::listGroups, result::complete);
+    return result;
+  }
+
   private static CompletableFuture<JoinedNode> createShards(
-      Context context, Shard main, List<RaftHost> hosts) {
+      Context context, Shard main, List<RaftHost> hosts, Set<Integer> storedPartitions) {
     EventLoop loop = main.getLoop();
     StateCache cache = context.cache();
     PeerRpc rpc = hosts.getFirst().getRpc();
@@ -158,7 +171,12 @@ public final class JoinedNode {
     return main.queryAllShards(
             index ->
                 new JoinedShard(
-                    context, hosts.get(index), copies.get(index), controller, controllerHost))
+                    context,
+                    hosts.get(index),
+                    copies.get(index),
+                    controller,
+                    controllerHost,
+                    storedPartitions))
         .thenApply(
             shards ->
                 new JoinedNode(

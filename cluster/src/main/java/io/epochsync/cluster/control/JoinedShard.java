@@ -16,6 +16,7 @@ import io.epochsync.cluster.control.state.ShardStateCache;
 import io.epochsync.consensus.RaftHost;
 import io.epochsync.consensus.runtime.EventLoop;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** The replicas and the data plane of one shard. Owned by the shard's loop. */
@@ -39,7 +40,8 @@ final class JoinedShard {
       RaftHost host,
       ShardStateCache cache,
       ControllerClient controller,
-      ControllerHost controllerHost) {
+      ControllerHost controllerHost,
+      Set<Integer> storedPartitions) {
     this.host = host;
     loop = host.getShard().getLoop();
     replicas =
@@ -48,6 +50,7 @@ final class JoinedShard {
             host,
             cache,
             context.config().control(),
+            storedPartitions,
             group ->
                 group == RaftHost.CONTROLLER_GROUP
                     ? controllerHost

@@ -45,6 +45,22 @@ class RecoveryTest {
   }
 
   @Test
+  void nodeThatHasLostItsLogDeletesTheStoresOfMovedReplicas() {
+    TestNode node = cluster.getNode(1);
+    cluster.startNewNode(false);
+    cluster.waitUntilSettled();
+    cluster.stopNode(node);
+    node.getMachine().getDisk().wipe();
+    cluster.awaitResult(cluster.getService().drainNode(AdminCall.of("admin"), 1));
+    cluster.waitForStatus(status -> status.nodes().get(1).replicaCount() == 0);
+    assertThat(IntStream.range(0, 6)).anyMatch(node::hasStoredState);
+
+    node.startProcess(false);
+    cluster.assertFullyReplicated();
+    assertThat(IntStream.range(0, 6)).noneMatch(node::hasStoredState);
+  }
+
+  @Test
   void nodeThatReplaysItsLogIsNotReadyAndGetsNoLeaders() {
     TestNode node = cluster.getNode(0);
     node.killProcess();

@@ -53,7 +53,7 @@ class UnknownFormatTest {
   void snapshotOfAnUnknownLevelIsNotInstalled() {
     RowChunk chunk = new RowChunk();
     chunk.addRow(HEADER_KEY, FUTURE_HEADER);
-    installSnapshot(chunk.toByteArray());
+    installSnapshot(chunk.takeBytes());
     assertStoppedWithData("partition store has feature level 99");
   }
 

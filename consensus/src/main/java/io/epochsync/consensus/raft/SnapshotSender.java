@@ -22,6 +22,7 @@ import org.slf4j.LoggerFactory;
 final class SnapshotSender {
   private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotSender.class);
   private static final int MAX_TIMEOUT_FACTOR = 16;
+  private static final long WARNING_INTERVAL_MILLIS = 60_000;
 
   private final HostContext context;
   private final EventLoop loop;
@@ -31,6 +32,7 @@ final class SnapshotSender {
   private @Nullable SnapshotSource source;
   private CompletableFuture<?> lastRead = completedFuture(null);
   private long index;
+  private long nextWarningMillis = Long.MIN_VALUE;
   private boolean isEnded;
 
   /**
@@ -113,10 +115,24 @@ final class SnapshotSender {
             case REFUSED -> end(OptionalLong.empty());
           }
         },
-        _ ->
-            loop.schedule(
-                context.config().heartbeatMillis(),
-                () -> send(request, Math.min(2 * timeoutFactor, MAX_TIMEOUT_FACTOR))));
+        failure -> repeatRequest(request, timeoutFactor, failure));
+  }
+
+  private void repeatRequest(SnapshotRequest request, int timeoutFactor, Throwable failure) {
+    if (!isEnded
+        && timeoutFactor == MAX_TIMEOUT_FACTOR
+        && loop.getMonotonicMillis() >= nextWarningMillis) {
+      nextWarningMillis = loop.getMonotonicMillis() + WARNING_INTERVAL_MILLIS;
+      LOGGER.warn(
+          "Group {} repeats chunk {} of its state for node {}: {}",
+          request.group(),
+          request.sequence(),
+          target.node(),
+          failure.getMessage());
+    }
+    loop.schedule(
+        context.config().heartbeatMillis(),
+        () -> send(request, Math.min(2 * timeoutFactor, MAX_TIMEOUT_FACTOR)));
   }
 
   private void sendNextChunk(SnapshotRequest previous) {

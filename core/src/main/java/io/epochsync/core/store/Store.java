@@ -12,12 +12,12 @@ public interface Store {
   byte SHORT_LIVED_PREFIX = (byte) 0xFF;
 
   /**
-   * A consistent copy of all rows. It keeps overwritten rows in memory, so close it promptly.
-   * {@link #readChunk} throws {@link IllegalStateException} once those pass 256 MiB, or an import
-   * commits.
+   * A consistent copy of all rows. It keeps overwritten rows aside, so close it promptly. {@link
+   * #readChunk} throws {@link IllegalStateException} once those pass the store's limit, or an
+   * import commits.
    */
   interface Export extends AutoCloseable {
-    /** Returns the next rows in about 1 MiB, or an empty array after the last row. */
+    /** Returns the next {@link RowChunk} of about 1 MiB, or an empty array after the last row. */
     byte[] readChunk();
 
     @Override

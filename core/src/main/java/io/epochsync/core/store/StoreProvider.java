@@ -1,5 +1,7 @@
 package io.epochsync.core.store;
 
+import java.util.Set;
+
 /**
  * The stores of one node, one per Raft group. Every method is thread-safe and can block.
  *
@@ -12,6 +14,9 @@ public interface StoreProvider extends AutoCloseable {
    * first call are durable.
    */
   Store openStore(int groupId);
+
+  /** Returns the IDs of the groups that have rows. */
+  Set<Integer> listGroups();
 
   /**
    * Deletes all rows of {@code groupId} atomically and durably, and erases them from the disk.

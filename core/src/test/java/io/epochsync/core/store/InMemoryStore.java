@@ -85,12 +85,18 @@ public final class InMemoryStore implements Store {
     };
   }
 
+  synchronized boolean hasRows() {
+    return !rows.isEmpty();
+  }
+
   @Override
   public synchronized Export openExport() {
     checkOpen();
     var exportedRows = rows;
     var remainingRows = new TreeMap<>(rows).entrySet().iterator();
     return new Export() {
+      private final RowChunk chunk = new RowChunk();
+
       @Override
       public byte[] readChunk() {
         synchronized (InMemoryStore.this) {
@@ -99,12 +105,11 @@ public final class InMemoryStore implements Store {
             throw new IllegalStateException("the export has ended: an import replaced the rows");
           }
         }
-        RowChunk chunk = new RowChunk();
         while (remainingRows.hasNext() && !chunk.isFull()) {
           var row = remainingRows.next();
           chunk.addRow(row.getKey(), row.getValue());
         }
-        return chunk.toByteArray();
+        return chunk.takeBytes();
       }
 
       @Override
@@ -117,12 +122,13 @@ public final class InMemoryStore implements Store {
     checkOpen();
     return new Import() {
       private final TreeMap<byte[], byte[]> importedRows = new TreeMap<>(Arrays::compareUnsigned);
+      private final RowChunk.Reader reader = new RowChunk.Reader();
       private boolean finished;
 
       @Override
       public void writeChunk(byte[] chunk) {
         checkUnfinished();
-        RowChunk.visitRows(chunk, importedRows::put);
+        reader.visitRows(chunk, importedRows::put);
       }
 
       @Override

@@ -1,9 +1,11 @@
 package io.epochsync.core.store;
 
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 
 /**
  * The simulated store disk of one node. It outlives the node's process: {@link #close}, {@link
@@ -18,6 +20,13 @@ public final class InMemoryStoreProvider implements StoreProvider {
     InMemoryStore store = stores.computeIfAbsent(groupId, _ -> new InMemoryStore());
     store.open();
     return store;
+  }
+
+  @Override
+  public synchronized Set<Integer> listGroups() {
+    return stores.keySet().stream()
+        .filter(groupId -> stores.get(groupId).hasRows())
+        .collect(Collectors.toSet());
   }
 
   @Override

@@ -197,6 +197,34 @@ public abstract class StoreContract {
   }
 
   @Test
+  void exportSplitsRowsThatExceedAChunk() {
+    writeRows(store, "a", "1", "b", "0123456".repeat(500_000), "c", "x".repeat(2 << 20), "d", "2");
+    Map<String, String> expected = readRows(store);
+    Store.Import rowImport = provider.openStore(2).beginImport();
+    try (Store.Export export = store.openExport()) {
+      writeRows(store, "c", null);
+      for (byte[] chunk = export.readChunk(); chunk.length > 0; chunk = export.readChunk()) {
+        assertThat(chunk.length).isLessThan(1_200_000);
+        rowImport.writeChunk(chunk);
+        writeRows(store, "b", "overwritten");
+      }
+    }
+    rowImport.commit();
+    assertThat(readRows(provider.openStore(2)).equals(expected))
+        .as("imported rows are equal")
+        .isTrue();
+  }
+
+  @Test
+  void listsTheGroupsThatHaveRows() {
+    writeRows(provider.openStore(2), "\377a", "1");
+    writeRows(provider.openStore(3), "a", "1");
+    writeRows(provider.openStore(4), "a", "1");
+    provider.destroyStore(3);
+    assertThat(provider.listGroups()).containsExactlyInAnyOrder(2, 4);
+  }
+
+  @Test
   void importIsInvisibleUntilItsCommitAndThenDurable() {
     writeRows(store, "old", "replaced-value");
     Store.Import rowImport = beginImport("new", "2");
@@ -273,7 +301,7 @@ public abstract class StoreContract {
     RowChunk chunk = new RowChunk();
     chunk.addRow(encode(key), encode(value));
     Store.Import rowImport = store.beginImport();
-    rowImport.writeChunk(chunk.toByteArray());
+    rowImport.writeChunk(chunk.takeBytes());
     return rowImport;
   }
 

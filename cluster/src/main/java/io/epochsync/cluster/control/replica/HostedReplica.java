@@ -157,6 +157,13 @@ final class HostedReplica implements ReplicaListener {
     Futures.continueOnLoop(loop, storageRelease, _ -> phase = Phase.CLOSED, loop::halt);
   }
 
+  void deleteOnceOthersLead(String reason) {
+    phase = Phase.DAMAGED;
+    waitReason = reason;
+    stopRunning();
+    requestRebuild();
+  }
+
   @Override
   public void onRebuildRequired(String reason) {
     // The caller can be inside the replica that this closes.
@@ -168,11 +175,8 @@ final class HostedReplica implements ReplicaListener {
                 Placement.describeGroup(group),
                 member.node(),
                 reason);
-            phase = Phase.DAMAGED;
-            waitReason =
-                "damaged, and waiting for a leader on another node to rebuild it: " + reason;
-            stopRunning();
-            requestRebuild();
+            deleteOnceOthersLead(
+                "damaged, and waiting for a leader on another node to rebuild it: " + reason);
           }
         });
   }

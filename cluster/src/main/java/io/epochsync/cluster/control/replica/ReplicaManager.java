@@ -36,6 +36,9 @@ public final class ReplicaManager {
   /** Deletions within this time share one rewrite of the write-ahead log. */
   private static final long LOG_ERASURE_DELAY_MILLIS = 60_000;
 
+  /** The generation of a store without a log, which no placement has. */
+  private static final long ORPHAN_GENERATION = -1;
+
   private final HostedReplica.Context context;
   private final EventLoop loop;
   private final RaftHost host;
@@ -43,6 +46,10 @@ public final class ReplicaManager {
   private final NavigableMap<Integer, HostedReplica> replicas = new TreeMap<>();
   private final Set<Integer> unerasedGroups = new TreeSet<>();
   private final IntFunction<ReplicaStorage> storageFactory;
+
+  /** The partitions that had rows at the start, and have had no {@link HostedReplica} since. */
+  private final Set<Integer> unopenedStores;
+
   private long reconciledTopologyVersion;
   private boolean isClosed;
 
@@ -51,12 +58,14 @@ public final class ReplicaManager {
       RaftHost host,
       ShardStateCache cache,
       ControlConfig config,
+      Set<Integer> storedPartitions,
       IntFunction<ReplicaStorage> storageFactory) {
     context = new HostedReplica.Context(loop, host, cache, config);
     this.loop = loop;
     this.host = host;
     this.cache = cache;
     this.storageFactory = storageFactory;
+    unopenedStores = new TreeSet<>(storedPartitions);
     cache.setTopologyListener(this::reconcileReplicas);
     host.getRpc()
         .registerHandler(
@@ -101,6 +110,13 @@ public final class ReplicaManager {
   public int getLeaderNode(int group) {
     RunningReplica running = findRunning(group);
     return running == null ? RaftGroup.NO_LEADER : running.getRaft().getLeaderNode();
+  }
+
+  /**
+   * Returns whether this node can have rows of {@code partition}, whether or not a replica runs.
+   */
+  public boolean hasStore(int partition) {
+    return replicas.containsKey(partition) || unopenedStores.contains(partition);
   }
 
   public List<ReplicaReport> createReports() {
@@ -218,7 +234,22 @@ public final class ReplicaManager {
         existing != null
             ? existing.getMember()
             : storedMember != null ? storedMember : placedMember;
+    boolean hasUnopenedStore = unopenedStores.remove(group);
     if (member == null) {
+      if (hasUnopenedStore) {
+        HostedReplica orphan =
+            new HostedReplica(
+                context,
+                group,
+                new Member(cache.getLocalNode(), ORPHAN_GENERATION),
+                storageFactory.apply(group));
+        replicas.put(group, orphan);
+        orphan.deleteOnceOthersLead(
+            "left without a log on a node that is no member, and waiting for a leader on another node");
+      }
+      return;
+    }
+    if (member.generation() == ORPHAN_GENERATION && placedMember == null) {
       return;
     }
     HostedReplica replica =

@@ -3,7 +3,6 @@ package io.epochsync.cluster.control.state;
 import io.epochsync.cluster.NodeRuntime;
 import io.epochsync.consensus.LevelRange;
 import io.epochsync.consensus.log.LogInspection;
-import io.epochsync.consensus.runtime.Disk;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.consensus.runtime.Shard;
@@ -69,7 +68,7 @@ public final class StateCache {
                 content.damage());
             continuation.accept(cache);
           } else {
-            cache.createFile(runtime.disk(), continuation);
+            cache.createFile(runtime, continuation);
           }
         });
   }
@@ -170,21 +169,21 @@ public final class StateCache {
   }
 
   /**
-   * A directory with a log is not new: a cluster that it helped to create would delete its
-   * replicas.
+   * A directory with data is not new: a cluster that it helped to create would delete its replicas.
    */
-  private void createFile(Disk disk, Consumer<StateCache> continuation) {
+  private void createFile(NodeRuntime runtime, Consumer<StateCache> continuation) {
     loop.runInBackground(
         EventLoop.Priority.MAINTENANCE,
         () -> {
           try {
-            return LogInspection.hasSegments(disk);
+            return LogInspection.hasSegments(runtime.disk())
+                || !runtime.stores().listGroups().isEmpty();
           } catch (IOException error) {
             throw new UncheckedIOException("cannot list the write-ahead log", error);
           }
         },
-        hasLog -> {
-          if (!hasLog) {
+        hasData -> {
+          if (!hasData) {
             erasureRecord.markDirectoryNew();
             diskId = loop.getRandom().nextLong(1, Long.MAX_VALUE);
           }

@@ -191,13 +191,11 @@ public final class ShardEraser {
     return affected;
   }
 
-  /**
-   * A deleted replica needs no check: its log outlives its store, and makes the log erasure fail.
-   */
   private CompletableFuture<Long> awaitReplica(int partition, long logIndex) {
     PartitionReplica replica = replicas.get(partition);
     if (replica == null) {
-      return view.getReplicaNodes(partition).contains(view.getLocalNode())
+      return view.hasLocalStore(partition)
+              || view.getReplicaNodes(partition).contains(view.getLocalNode())
           ? Failures.createUnavailable("the replica of partition " + partition + " is not running")
           : completedFuture(logIndex);
     }
