@@ -26,7 +26,7 @@ final class LogRecovery {
 
   private final IntFunction<WriteAheadLog> ownerLookup;
   private final SegmentFiles files;
-  private final SortedMap<Integer, GroupLog> groups = new TreeMap<>();
+  private final NavigableMap<Integer, GroupLog> groups = new TreeMap<>();
   private final NavigableMap<Integer, Integer> segmentSizes = new TreeMap<>();
 
   /** Holds one file at a time. Faulting in new heap pages costs more than reading and decoding. */
