@@ -6,7 +6,9 @@ import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -205,6 +207,19 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     while (!pipelinedMessages.isEmpty() && !isAwaitingResponse()) {
       readMessage(pipelinedMessages.remove());
     }
+    // A client that always has a request queued never empties the queue.
+    pipelinedBytes = pipelinedMessages.stream().mapToInt(HttpConnection::countBytes).sum();
+  }
+
+  /** Returns the size of {@code message} without its delimiters. */
+  private static int countBytes(HttpObject message) {
+    if (!(message instanceof HttpRequest head)) {
+      return ((HttpContent) message).content().readableBytes();
+    }
+    return head.uri().length()
+        + head.headers().entries().stream()
+            .mapToInt(header -> header.getKey().length() + header.getValue().length())
+            .sum();
   }
 
   private void readMessage(HttpObject message) {

@@ -133,6 +133,16 @@ class HttpServerTest {
   }
 
   @Test
+  void servesAClientThatAlwaysHasPipelinedRequests() throws Exception {
+    String request = client.formatHead("POST /echo", "Content-Length: 1") + "a";
+    client.sendText(request.repeat(8));
+    for (int count = 0; count < 2_000; count++) {
+      assertThat(client.readReply().body()).isEqualTo("a");
+      client.sendText(request);
+    }
+  }
+
+  @Test
   void resetsAClientThatPipelinesWithoutLimit() throws Exception {
     client.sendText(client.formatHead("GET /gated").repeat(40));
     server.waitForReset(ResetCause.EXCESS_INPUT);
