@@ -9,6 +9,7 @@ import io.epochsync.core.directory.AccessOutcome;
 import io.epochsync.core.directory.AccessResult;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -58,6 +59,35 @@ final class DelayedAdminCallTest {
 
     assertThat(grant.exceptionNow()).hasMessageContaining("the node was paused");
     assertThat(revokeMembership()).isEqualTo(AccessOutcome.Status.UNCHANGED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void repeatOfAnInterruptedCallHasTheFirstEffectAndResult(int stepCount) {
+    awaitEnd(getService().createTeam(createInterruptedCall("team", stepCount), "east"));
+    assertThat(scenario.awaitResult(getService().createTeam(createCall("team"), "east"))).isTrue();
+
+    awaitEnd(getService().setLateNotes(createInterruptedCall("notes", stepCount), "east", true));
+    boolean hadEffect =
+        scenario.awaitResult(getService().setLateNotes(AdminCall.of("admin"), "east", false));
+    assertThat(scenario.awaitResult(getService().setLateNotes(createCall("notes"), "east", true)))
+        .isTrue();
+    assertThat(scenario.awaitResult(getService().readLateNotes("east"))).isEqualTo(!hadEffect);
+  }
+
+  private static AdminCall createCall(String key) {
+    return createInterruptedCall(key, Integer.MAX_VALUE);
+  }
+
+  /** Returns a call that is abandoned once it has started {@code stepCount} steps. */
+  private static AdminCall createInterruptedCall(String key, int stepCount) {
+    AtomicInteger startedCount = new AtomicInteger();
+    return new AdminCall(
+        "admin", key, 1, AdminCall.NO_EXPIRY, () -> startedCount.incrementAndGet() > stepCount);
+  }
+
+  private void awaitEnd(CompletableFuture<?> call) {
+    scenario.awaitResult(call.handle((_, _) -> true));
   }
 
   private CompletableFuture<AccessResult> grantMembership(AdminCall call) {

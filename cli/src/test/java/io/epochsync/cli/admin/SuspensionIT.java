@@ -30,26 +30,33 @@ final class SuspensionIT {
     try (LocalCluster cluster = LocalCluster.start(options)) {
       AdminRunner admin = new AdminRunner("--data-dir", directory.toString());
       JsonNode status = admin.readJson("status");
-      String availableUser = findUserOnNode(status, 0);
-      String unavailableUser = findUserOnNode(status, 1);
+      String availableUser = findUserOnNode(status, "manager-", 0);
+      String unavailableUser = findUserOnNode(status, "manager-", 1);
+      String operator = findUserOnNode(status, "operator-", 1);
       admin.runSuccessfully("user suspend", availableUser);
+      admin.runSuccessfully("user suspend", unavailableUser);
+      admin.runSuccessfully("user suspend", operator);
+      admin.runSuccessfully("user resume", operator);
+      // Its messages follow those of the resumption, which no call awaits.
       admin.runSuccessfully("user suspend", unavailableUser);
       cluster.killNode(1);
 
       for (String path : List.of("teams", "cluster/manifest")) {
         assertStatus(cluster, availableUser, path, 403);
-        assertStatus(cluster, unavailableUser, path, 503);
+        assertStatus(cluster, operator, path, 503);
       }
-      assertStatus(cluster, unavailableUser, "cluster", 200);
+      assertStatus(cluster, unavailableUser, "teams", 503);
+      assertStatus(cluster, unavailableUser, "cluster", 403);
+      assertStatus(cluster, operator, "cluster", 200);
     }
   }
 
   /** Returns a user whose directory partition has its only replica on {@code node}. */
-  private static String findUserOnNode(JsonNode status, int node) {
+  private static String findUserOnNode(JsonNode status, String prefix, int node) {
     Hashes hashes = new Hashes(Long.parseUnsignedLong(status.get("clusterId").asText(), 16));
     List<JsonNode> nodes = status.get("partitions").findValues("node");
     return IntStream.range(0, 100)
-        .mapToObj(index -> "manager-" + index)
+        .mapToObj(index -> prefix + index)
         .filter(user -> nodes.get(hashes.getDirectoryPartition(user, nodes.size())).asInt() == node)
         .findFirst()
         .orElseThrow(() -> new AssertionError("node " + node + " has no partition in " + status));

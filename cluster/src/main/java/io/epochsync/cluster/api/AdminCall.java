@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param key the idempotency key, which is scoped to {@code actor}, or null
  * @param fingerprint a hash of the request
  * @param expiresAtMillis the time on this node's wall clock from which the call must not start
- * @param isAbandoned whether the caller may have stopped waiting. Any thread may call it.
+ * @param isAbandoned whether the caller may have stopped waiting, or its token has expired. Any
+ *     thread may call it.
  */
 public record AdminCall(
     String actor,
@@ -80,7 +81,7 @@ public record AdminCall(
     if (isAbandoned.getAsBoolean()) {
       throw new ApiException(
           ErrorCode.UNAVAILABLE,
-          "the node was paused, or the connection closed, since the request was sent; repeat it if it is still current");
+          "the node was paused, the connection closed or the token expired since the request was sent; repeat it if it is still current");
     }
   }
 

@@ -110,6 +110,18 @@ public interface AdminService {
   /** Fails with {@code FORBIDDEN} if {@code user}, an administrator or a reviewer, is suspended. */
   CompletableFuture<Void> authorizeUser(String user);
 
+  /**
+   * As {@link #authorizeUser}. If the user's directory does not answer within {@code
+   * timeoutMillis}, it fails only if a reachable replica of any partition has the suspension.
+   */
+  CompletableFuture<Void> authorizeOperator(String user, long timeoutMillis);
+
+  /**
+   * Makes each repeat of {@code call}, which changes {@code target}, fail with {@code CONFLICT}.
+   * Returns false instead if the call already has a result.
+   */
+  CompletableFuture<Boolean> recordRefusal(AdminCall call, Target target);
+
   CompletableFuture<AccessResult> setLegalHold(
       AdminCall call, String patient, boolean isActive, @Nullable String reference);
 

@@ -109,7 +109,11 @@ record NodeClusterService(
   @Override
   public CompletableFuture<Boolean> declareLost(AdminCall call, int node, String confirmation) {
     return ApiCalls.runOnLoop(
-        loop, () -> new LossDeclaration(loop, host, cache, node).declareLost(call, confirmation));
+        loop,
+        () ->
+            new LossDeclaration(loop, host, cache, node)
+                .declareLost(call, confirmation)
+                .thenCompose(isNew -> recordDeclaration(call, isNew)));
   }
 
   @Override
@@ -162,6 +166,16 @@ record NodeClusterService(
     // A node that missed the opening only refuses tablets until its next heartbeat.
     return ApiCalls.runOnLoop(
         loop, () -> controller.openCluster(call).thenApply(RecentCalls.Call::isChanged));
+  }
+
+  /** A declaration must succeed also while the controller waits for another lost node. */
+  private CompletableFuture<Boolean> recordDeclaration(AdminCall call, boolean isNew) {
+    if (call.key() == null) {
+      return CompletableFuture.completedFuture(isNew);
+    }
+    return controller
+        .recordCall(call, isNew)
+        .handle((result, failure) -> failure == null ? result.isChanged() : isNew);
   }
 
   private CompletableFuture<Boolean> changeModes(AdminCall call, Map<Integer, NodeMode> modes) {

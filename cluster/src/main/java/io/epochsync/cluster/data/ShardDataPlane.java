@@ -39,6 +39,7 @@ import io.epochsync.cluster.data.fence.GateRequest;
 import io.epochsync.cluster.data.fence.LeaseGrantor;
 import io.epochsync.cluster.data.fence.PageMemory;
 import io.epochsync.cluster.data.fence.SuspensionFence;
+import io.epochsync.cluster.data.fence.SuspensionPoll;
 import io.epochsync.cluster.data.maintenance.CacheWarmer;
 import io.epochsync.cluster.data.maintenance.CheckpointScheduler;
 import io.epochsync.cluster.data.maintenance.MemoryMonitor;
@@ -188,7 +189,9 @@ final class ShardDataPlane implements DataPlane {
             hashes,
             view.getPartitionCount(),
             config.requestTimeoutMillis());
-    suspensions = new SuspensionFence(loop, view, router, directories, replicas);
+    SuspensionPoll suspensionPoll = new SuspensionPoll(rpc, view, directories, replicas);
+    suspensionPoll.registerHandler();
+    suspensions = new SuspensionFence(loop, view, router, directories, replicas, suspensionPoll);
     NativeMemory nativeMemory = new NativeMemory(memory.getGrantedBytes(MemoryGrant.CACHE));
     builds = new SharedBuilds(nativeMemory, memory.getGrantedBytes(MemoryGrant.BLOCKS));
     caches =

@@ -69,6 +69,17 @@ class LossDeclarationTest {
   }
 
   @Test
+  void repeatWithTheSameKeyGetsTheFirstResult() {
+    cluster.getNode(2).killProcess();
+    String confirmation = assessLoss(Risk.NONE).confirmation();
+    AdminCall call = new AdminCall("operator", "key", 1, AdminCall.NO_EXPIRY, () -> false);
+
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertThat(cluster.awaitResult(getService().declareLost(call, 2, confirmation))).isTrue();
+    }
+  }
+
+  @Test
   void refusesRunningNodeAndLossOfMajority() {
     assertRefusal(getService().assessLoss(2), "node 2 is running");
     cluster.getNode(2).killProcess();

@@ -83,6 +83,8 @@ public record AuditEvent(
               isSuspended ? Action.USER_SUSPENDED : Action.USER_RESUMED;
           case AccessOperation.SetLegalHold hold ->
               hold.isActive() ? Action.LEGAL_HOLD_PLACED : Action.LEGAL_HOLD_RELEASED;
+          case AccessOperation.RecordStatus _ ->
+              throw new IllegalArgumentException("request " + request.id() + " changes nothing");
           case AccessOperation.RevokeSharedDevice _ -> {
             device = target.id();
             yield Action.DEVICE_REVOKED;

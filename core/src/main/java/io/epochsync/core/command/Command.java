@@ -183,23 +183,23 @@ public sealed interface Command {
   /** Finishes an access operation whose fences have been awaited. */
   record CompleteFence(Directory.PendingFence fence) implements Command {}
 
-  /** Ends the reads of {@code users}, who were suspended. It changes no state. */
+  /** Before feature level 4, ends the reads of the suspended {@code users}. It changes no state. */
   record FenceSuspensions(List<String> users) implements Command {}
 
   /** Sets whether {@code team} grants {@link Authority.LateNotes}. */
-  record SetLateNotes(String team, boolean isEnabled, String actor) implements Command {}
+  record SetLateNotes(String team, boolean isEnabled, String actor) implements Command, Setting {}
 
   /** Moves the tombstone horizon of {@code team} forward to {@code offset}. */
   record Truncate(String team, long offset) implements Command {}
 
   /** Starts or stops recording the events of the change export. */
-  record SetExport(boolean isEnabled) implements Command {}
+  record SetExport(boolean isEnabled) implements Command, Setting {}
 
   /** Moves the horizon of the change export forward to {@code offset}. */
   record TruncateExport(long offset) implements Command {}
 
   /** Replaces what the cluster knows of one backup target. */
-  record ReportBackups(BackupCatalog.Report report) implements Command {}
+  record ReportBackups(BackupCatalog.Report report) implements Command, Setting {}
 
   /** Writes a part of a backup to an empty cluster. */
   record Restore(List<RestoreItem> items) implements Command {}
@@ -216,4 +216,14 @@ public sealed interface Command {
       return new RecordPulls(syncs.stream().map(DeviceSync.Legacy::toSync).toList());
     }
   }
+
+  /**
+   * Applies {@code setting} unless call {@code id} has a result, and stores whether that was a
+   * change. Its result is {@link CommandResult.CallRecorded}, with the value 1 for a change.
+   */
+  record RunOnce(long id, long fingerprint, long retentionMillis, Setting setting)
+      implements Command {}
+
+  /** A command that replaces a value, so that its repeat could undo a later one. */
+  sealed interface Setting {}
 }

@@ -50,4 +50,7 @@ public sealed interface AccessOperation {
 
   /** Makes the directory refuse every purge of a patient, or accept purges again. */
   record SetLegalHold(boolean isActive, @Nullable String reference) implements AccessOperation {}
+
+  /** Changes nothing, and stores {@code status} as the result of a call that has none yet. */
+  record RecordStatus(AccessOutcome.Status status) implements AccessOperation {}
 }

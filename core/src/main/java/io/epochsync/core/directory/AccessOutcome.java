@@ -24,7 +24,11 @@ public record AccessOutcome(Status status, long assignmentEpoch, @Nullable Strin
     /** The call has run before, and the {@link CallLedger} no longer has its result. */
     RESULT_EXPIRED,
     /** A legal hold has prevented the purge. */
-    LEGAL_HOLD
+    LEGAL_HOLD,
+    /** The call was refused before it reached the directory, and must not run later. */
+    REFUSED,
+    /** An import has written the first records of an existing patient. */
+    FILLED
   }
 
   static AccessOutcome of(Status status, long assignmentEpoch) {

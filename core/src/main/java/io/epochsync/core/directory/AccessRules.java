@@ -80,6 +80,8 @@ final class AccessRules {
       case AccessOperation.RevokeSharedDevice _ -> revokeSharedDevice(entry.target.id());
       case AccessOperation.SetSuspension(boolean isSuspended) ->
           isRepeat ? leaveUserUnchanged() : setSuspension(entry, isSuspended);
+      case AccessOperation.RecordStatus(AccessOutcome.Status status) ->
+          Progress.finish(AccessOutcome.of(status, 0));
       case AccessOperation.SetLegalHold hold -> {
         if (patient == null) {
           yield Progress.finish(AccessOutcome.of(AccessOutcome.Status.PATIENT_UNKNOWN, 0));
@@ -279,7 +281,22 @@ final class AccessRules {
     return Progress.finish(AccessOutcome.of(AccessOutcome.Status.CHANGED, 0));
   }
 
+  /** Also a suspension that changes nothing is sent, because a restore does not send them. */
   private Progress setSuspension(DirectoryEntry entry, boolean isSuspended) {
+    Progress progress = setSuspendedTeams(entry, isSuspended);
+    if (featureLevel.getAsInt() < FeatureLevel.ATOMIC_CALLS
+        || (!isSuspended && progress.outcome().status() == AccessOutcome.Status.UNCHANGED)) {
+      return progress;
+    }
+    List<Integer> partitions =
+        sendToAllPartitions(new Message.SetSuspension(entry.target.id(), isSuspended));
+    return isSuspended
+        ? new Progress(
+            progress.outcome(), progress.awaitedReports() + partitionCount, null, partitions)
+        : progress;
+  }
+
+  private Progress setSuspendedTeams(DirectoryEntry entry, boolean isSuspended) {
     List<TeamRef> suspendedTeams = entry.suspendedTeams;
     if (isSuspended == (suspendedTeams != null)) {
       return leaveUserUnchanged();
@@ -309,10 +326,7 @@ final class AccessRules {
     if (revokedSharedDevices.containsDevice(device)) {
       return leaveUserUnchanged();
     }
-    List<Integer> partitions = IntStream.range(0, partitionCount).boxed().toList();
-    for (int partition : partitions) {
-      sender.sendMessage(partition, new Message.RevokeSharedDevice(device));
-    }
+    List<Integer> partitions = sendToAllPartitions(new Message.RevokeSharedDevice(device));
     return new Progress(
         AccessOutcome.of(AccessOutcome.Status.CHANGED, 0), partitionCount, null, partitions);
   }
@@ -330,6 +344,13 @@ final class AccessRules {
     }
     return Progress.await(
         AccessOutcome.of(AccessOutcome.Status.CHANGED, 0), user.teams().size(), null, user.teams());
+  }
+
+  /** Returns the partitions. */
+  private List<Integer> sendToAllPartitions(Message message) {
+    List<Integer> partitions = IntStream.range(0, partitionCount).boxed().toList();
+    partitions.forEach(partition -> sender.sendMessage(partition, message));
+    return partitions;
   }
 
   private boolean usesInitialRules() {

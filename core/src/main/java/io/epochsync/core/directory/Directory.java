@@ -45,6 +45,7 @@ public final class Directory {
   private final PagedMap<DirectoryEntry.Row, DirectoryEntry> users;
   private final PagedMap<DirectoryEntry.Row, DirectoryEntry> devices;
   private final RevokedDevices revokedDevices;
+  private final SuspendedUsers suspendedUsers;
   private final Map<Target, PendingFence> pendingFences = new LinkedHashMap<>();
   private final AssignmentInterner assignments = new AssignmentInterner();
   private final PurgeLedger purges;
@@ -93,6 +94,7 @@ public final class Directory {
     users = createEntries(store, Target.Kind.USER);
     devices = createEntries(store, Target.Kind.DEVICE);
     revokedDevices = new RevokedDevices(changes);
+    suspendedUsers = new SuspendedUsers(store);
     this.sender = sender;
     this.listener = listener;
     this.changeListener = changeListener;
@@ -113,6 +115,7 @@ public final class Directory {
     Table.PENDING_FENCE.loadRows(
         store, FENCE_CODEC, fence -> pendingFences.put(fence.target, fence));
     revokedDevices.load(store);
+    suspendedUsers.load(store);
     purges.load(store);
     calls.load(store);
   }
@@ -156,6 +159,10 @@ public final class Directory {
 
   public RevokedDevices getRevokedDevices() {
     return revokedDevices;
+  }
+
+  public SuspendedUsers getSuspendedUsers() {
+    return suspendedUsers;
   }
 
   public @Nullable LegalHold findLegalHold(String patient) {

@@ -81,4 +81,7 @@ public sealed interface Message {
 
   /** From the home to the directory, before its report of {@link PurgeRecords}. */
   record ReportFindings(String patient, PurgeFindings findings) implements Message {}
+
+  /** From the user directory to every partition. Only a suspension is reported. */
+  record SetSuspension(String user, boolean isSuspended) implements Message {}
 }

@@ -87,6 +87,7 @@ record CommandPrefetcher(
           Command.FenceSuspensions _,
           Command.Trim _,
           Command.RecordCall _,
+          Command.RunOnce _,
           Command.AdvancePurges _,
           Command.SetExport _,
           Command.ReportBackups _,
@@ -116,6 +117,10 @@ record CommandPrefetcher(
         purges.add(purge);
         prefetchPatient(purge.team(), purge.patient());
       }
+      case Message.SetSuspension suspension ->
+          partition.store.attempt(
+              prefetch,
+              () -> partition.getDirectory().getSuspendedUsers().containsUser(suspension.user()));
       case Message.Report report -> prefetchTarget(report.target());
       case Message.ReportFindings report -> prefetchTarget(Target.ofPatient(report.patient()));
       case Message.Announce _,

@@ -81,6 +81,7 @@ final class MessageApplier {
       }
       case Message.PurgeExport purge -> purgeExport(purge);
       case Message.RevokeSharedDevice(String device) -> revokeSharedDevice(device);
+      case Message.SetSuspension suspension -> setSuspension(suspension);
       case Message.Grant grant ->
           updateTeam(
               grant.team(),
@@ -129,6 +130,7 @@ final class MessageApplier {
           case Message.Revoke revoke -> revoke.user();
           case Message.RevokeDevices revoke -> revoke.user();
           case Message.RevokeSharedDevice revoke -> revoke.device();
+          case Message.SetSuspension suspension when suspension.isSuspended() -> suspension.user();
           default -> null;
         };
     if (target != null) {
@@ -308,6 +310,15 @@ final class MessageApplier {
       partition.listener.onAccessRevoked(team);
     }
     sendToDirectory(device, new Message.Report(Target.ofDevice(device)));
+  }
+
+  private void setSuspension(Message.SetSuspension suspension) {
+    String user = suspension.user();
+    partition.getDirectory().getSuspendedUsers().setSuspended(user, suspension.isSuspended());
+    if (suspension.isSuspended()) {
+      partition.listener.onUserSuspended(user);
+      sendToDirectory(user, new Message.Report(Target.ofUser(user)));
+    }
   }
 
   private void purgeExport(Message.PurgeExport purge) {

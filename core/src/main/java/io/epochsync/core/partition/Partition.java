@@ -449,6 +449,39 @@ public final class Partition {
                 message -> messageApplier.apply(message, purges, timeMillis)));
   }
 
+  private CommandResult applyOnce(Command.RunOnce once, long timeMillis) {
+    CallLedger calls = directory.getCallLedger();
+    CallLedger.Call call =
+        calls.recordCall(once.id(), once.fingerprint(), null, once.retentionMillis());
+    if (call.value() == null && call.fingerprint() == once.fingerprint()) {
+      long value = applySetting(once.setting(), timeMillis) ? 1 : 0;
+      call = calls.recordCall(once.id(), once.fingerprint(), value, once.retentionMillis());
+    }
+    return new CommandResult.CallRecorded(call.fingerprint(), call.value());
+  }
+
+  /** Returns false if {@code setting} is known to have changed nothing. */
+  private boolean applySetting(Command.Setting setting, long timeMillis) {
+    switch (setting) {
+      case Command.SetExport export -> {
+        exportLog.setEnabled(export.isEnabled());
+        changes.markDirty(getOrCreateTeam(TeamRef.getUnassigned(config.partition()).name()));
+      }
+      case Command.ReportBackups backup -> {
+        if (backups.putReport(backup.report())) {
+          exportLog.append(new ExportEvent.BackupReport(backup.report()));
+        }
+      }
+      case Command.SetLateNotes(String team, boolean isEnabled, String actor) -> {
+        if (!getOrCreateTeam(team).setAcceptsLateNotes(isEnabled)) {
+          return false;
+        }
+        auditLog.append(AuditEvent.ofLateNoteSetting(actor, team, isEnabled, timeMillis));
+      }
+    }
+    return true;
+  }
+
   private CommandResult applyCommand(Command command, long timeMillis) {
     switch (command) {
       case Command.Push push -> {
@@ -529,24 +562,14 @@ public final class Partition {
               .forEach(
                   sync ->
                       getOrCreateTeam(sync.team())
-                          .recordSync(sync)
+                          .recordSync(sync, featureLevel)
                           .forEach(exportLog::onStoreChanged));
-      case Command.SetExport export -> {
-        exportLog.setEnabled(export.isEnabled());
-        changes.markDirty(getOrCreateTeam(TeamRef.getUnassigned(config.partition()).name()));
-      }
-      case Command.ReportBackups backup -> {
-        if (backups.putReport(backup.report())) {
-          exportLog.append(new ExportEvent.BackupReport(backup.report()));
-        }
+      case Command.Setting setting -> applySetting(setting, timeMillis);
+      case Command.RunOnce once -> {
+        return applyOnce(once, timeMillis);
       }
       case Command.Restore restore -> restoreApplier.applyItems(restore.items());
       case Command.TruncateExport truncate -> exportLog.truncate(truncate.offset());
-      case Command.SetLateNotes(String team, boolean isEnabled, String actor) -> {
-        if (getOrCreateTeam(team).setAcceptsLateNotes(isEnabled)) {
-          auditLog.append(AuditEvent.ofLateNoteSetting(actor, team, isEnabled, timeMillis));
-        }
-      }
       case Command.Truncate truncate ->
           getOrCreateTeam(truncate.team()).getFeed().truncate(truncate.offset());
     }

@@ -51,7 +51,8 @@ public enum Table {
   DEVICE_DIRECTORY,
   REVOKED_DEVICE,
   PENDING_FOLD,
-  INBOX_FRAGMENT;
+  INBOX_FRAGMENT,
+  SUSPENDED_USER;
 
   /** Returns a writer that holds the prefix of this table's keys. */
   public ByteWriter startKey() {

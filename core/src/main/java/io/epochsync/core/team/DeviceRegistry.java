@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class DeviceRegistry {
   /** A pull that confirms nothing new is recorded only after this time. */
-  private static final long SYNC_TIME_RESOLUTION_MILLIS = 300_000;
+  private static final long SYNC_TIME_RESOLUTION_MILLIS = 240_000;
 
   /** The further stores of a device share one row, so that a device cannot fill the registry. */
   private static final int MAX_STORES_PER_DEVICE = 256;
@@ -125,6 +125,14 @@ public final class DeviceRegistry {
       changedRows.add(row);
     }
     return changedRows;
+  }
+
+  /** Returns whether the store of {@code sync} has confirmed the team's removal after that pull. */
+  boolean hasErasedSince(DeviceSync sync) {
+    RowValue<DeviceSync> value = devices.find(sync.formatPosition());
+    return value != null
+        && value.getRow().kind() == DeviceSync.Kind.REMOVAL_CONFIRMED
+        && value.getRow().timeMillis() > sync.timeMillis();
   }
 
   private DeviceSync limitStores(DeviceSync sync) {

@@ -46,7 +46,10 @@ public record DeviceSync(
     TEAM_REMOVED,
     /** In entries of feature level 2, the pull was answered with the removal of the team. */
     REMOVAL_SENT,
-    /** The store has lost the team, and has erased its copy. */
+    /**
+     * The store has lost the team, and has erased its copy. From feature level 4 on, {@code
+     * accessEpoch} of such a pull is the membership epoch at which it was served.
+     */
     REMOVAL_CONFIRMED
   }
 
@@ -63,6 +66,7 @@ public record DeviceSync(
         return null;
       }
       kind = Kind.REMOVAL_CONFIRMED;
+      epoch = team.getMembershipEpoch();
     } else if (!position.hasCursor() && !sender.isErasurePending) {
       kind = Kind.STARTED;
       epoch = team.getAccessEpoch();

@@ -2,6 +2,7 @@ package io.epochsync.core.team;
 
 import io.epochsync.core.memory.Payload;
 import io.epochsync.core.model.Invariants;
+import io.epochsync.core.model.Lists;
 import io.epochsync.core.model.RecordCodec;
 import io.epochsync.core.patient.TeamSegment;
 import io.epochsync.core.store.ChangeTracker;
@@ -205,13 +206,15 @@ public final class Feed extends Persistent {
         block.getEndOffset(), block.createUnfilteredReader(offset, block.getEndOffset()));
   }
 
-  /** Returns work for any thread that finds the offset after the changes before a time. */
+  /**
+   * Returns work for any thread that finds the offset after the last change before a time. Times
+   * are not in order after a clock correction, or if a change of a shared patient arrives late.
+   */
   public ToLongFunction<Store> createHorizonSearch(long beforeMillis) {
-    FeedBlock block =
-        sealedBlocks.values().stream()
-            .filter(candidate -> candidate.getNewestCommitMillis() >= beforeMillis)
-            .findFirst()
-            .orElse(tail);
+    FeedBlock block = findLastBlockBefore(beforeMillis);
+    if (block == null) {
+      return store -> 0;
+    }
     long endOffset = block.getEndOffset();
     if (block.getNewestCommitMillis() < beforeMillis) {
       return store -> endOffset;
@@ -224,6 +227,21 @@ public final class Feed extends Persistent {
             .mapToLong(change -> change.offset() + 1)
             .max()
             .orElse(block.getStartOffset());
+  }
+
+  /** Returns the last block that can have a change before {@code beforeMillis}, or null. */
+  private @Nullable FeedBlock findLastBlockBefore(long beforeMillis) {
+    FeedBlock found = null;
+    long previousMillis = 0;
+    for (FeedBlock block : Lists.append(List.copyOf(sealedBlocks.values()), tail)) {
+      long newestMillis = block.getNewestCommitMillis();
+      if (block.getChangeCount() > 0
+          && block.getOldestCommitMillis(Math.min(previousMillis, newestMillis)) < beforeMillis) {
+        found = block;
+      }
+      previousMillis = newestMillis;
+    }
+    return found;
   }
 
   /** Moves the horizon forward to {@code offset} and drops the blocks below it. */

@@ -32,6 +32,9 @@ final class FeedBlock implements SharedBuild<Payload> {
   private int rawBytes;
   private long newestCommitMillis;
 
+  /** Null if the block is empty, or was stored by release 0.3.0 or earlier. */
+  private @Nullable Long oldestCommitMillis;
+
   /** The epoch up to which the rows or the stored payload contain no removed data. */
   private long cleanEpoch;
 
@@ -51,7 +54,8 @@ final class FeedBlock implements SharedBuild<Payload> {
       int changeCount,
       int rawBytes,
       long newestCommitMillis,
-      long cleanEpoch) {}
+      long cleanEpoch,
+      @Nullable Long oldestCommitMillis) {}
 
   FeedBlock(Header header, AccessLog accessLog) {
     this.accessLog = accessLog;
@@ -60,13 +64,15 @@ final class FeedBlock implements SharedBuild<Payload> {
     changeCount = header.changeCount;
     rawBytes = header.rawBytes;
     newestCommitMillis = header.newestCommitMillis;
+    oldestCommitMillis = header.oldestCommitMillis;
     cleanEpoch = header.cleanEpoch;
     checkedEpoch = cleanEpoch;
   }
 
   static FeedBlock open(
       String team, long startOffset, long cleanEpoch, AccessLog accessLog, UnstoredChanges rows) {
-    FeedBlock block = new FeedBlock(new Header(team, startOffset, 0, 0, 0, cleanEpoch), accessLog);
+    FeedBlock block =
+        new FeedBlock(new Header(team, startOffset, 0, 0, 0, cleanEpoch, null), accessLog);
     block.rows = rows;
     return block;
   }
@@ -92,6 +98,11 @@ final class FeedBlock implements SharedBuild<Payload> {
     return newestCommitMillis;
   }
 
+  /** Returns {@code defaultMillis} if the time is unknown. */
+  long getOldestCommitMillis(long defaultMillis) {
+    return Objects.requireNonNullElse(oldestCommitMillis, defaultMillis);
+  }
+
   long getCleanEpoch() {
     return cleanEpoch;
   }
@@ -114,6 +125,9 @@ final class FeedBlock implements SharedBuild<Payload> {
     changeCount++;
     rawBytes += rowBytes;
     newestCommitMillis = Math.max(newestCommitMillis, committedAtMillis);
+    if (oldestCommitMillis == null || committedAtMillis < oldestCommitMillis) {
+      oldestCommitMillis = committedAtMillis;
+    }
   }
 
   /** Returns the uncompressed size of a range: exact in memory, and the average once stored. */
@@ -218,7 +232,14 @@ final class FeedBlock implements SharedBuild<Payload> {
                 ? null
                 : new Stamped<>(cached.stamp(), Payload.wrap(cached.value().toArray())));
     Header header =
-        new Header(team, startOffset, changeCount, rawBytes, newestCommitMillis, job.stamp());
+        new Header(
+            team,
+            startOffset,
+            changeCount,
+            rawBytes,
+            newestCommitMillis,
+            job.stamp(),
+            oldestCommitMillis);
     Payload[] payload = new Payload[1];
     checkpoint.putRow(Table.BLOCK_HEADER.createKey(team, startOffset), HEADER_CODEC, header);
     checkpoint.addStep(

@@ -1,6 +1,7 @@
 package io.epochsync.core.team;
 
 import io.epochsync.core.model.Author;
+import io.epochsync.core.model.FeatureLevel;
 import io.epochsync.core.model.RecordCodec;
 import io.epochsync.core.patient.EncodedChange;
 import io.epochsync.core.patient.JournalEntry;
@@ -260,13 +261,21 @@ public final class Team extends Persistent {
   }
 
   /**
-   * Ignores a confirmed removal that a new grant has overtaken, as the store may have a new copy.
-   * Returns what {@link DeviceRegistry#recordSync} does.
+   * Ignores a confirmed removal that a grant has overtaken, as the store may have a new copy, and a
+   * pull that a confirmed removal has overtaken. Returns what {@link DeviceRegistry#recordSync}
+   * does.
    */
-  public List<DeviceSync> recordSync(DeviceSync sync) {
-    return (sync.kind() != DeviceSync.Kind.REMOVAL_CONFIRMED || findDenial(sync.reader()) != null)
-        ? getDeviceRegistry().recordSync(sync)
-        : List.of();
+  public List<DeviceSync> recordSync(DeviceSync sync, int featureLevel) {
+    boolean isDenied = findDenial(sync.reader()) != null;
+    boolean checksOrder = featureLevel >= FeatureLevel.ATOMIC_CALLS;
+    boolean isOutdated =
+        switch (sync.kind()) {
+          case REMOVAL_CONFIRMED ->
+              !isDenied || (checksOrder && sync.accessEpoch() != membershipEpoch);
+          case CONFIRMED -> checksOrder && isDenied && getDeviceRegistry().hasErasedSince(sync);
+          default -> false;
+        };
+    return isOutdated ? List.of() : getDeviceRegistry().recordSync(sync);
   }
 
   /** Makes every later cursor confirm {@link #RESTORE_EPOCH}, also in a team without patients. */

@@ -75,6 +75,29 @@ final class DeviceRegistryTest {
   }
 
   @Test
+  void lateConfirmationKeepsANewCopyListedAfterASecondRevoke() {
+    cluster.setMembership(NORTH, NURSE, false);
+    DeviceSync confirmation = describePull(STORE, false, new StartPosition.Beginning());
+    cluster.setMembership(NORTH, NURSE, true);
+    recordPull(new StartPosition.Beginning());
+    cluster.setMembership(NORTH, NURSE, false);
+    cluster.commitCommand(NORTH.partition(), new Command.RecordPulls(List.of(confirmation)));
+    assertThat(reloadEpochs()).hasSize(1);
+  }
+
+  @Test
+  void latePullDoesNotListAStoreThatHasErasedItsTeam() {
+    recordPull(new StartPosition.Beginning());
+    reader.pullAll();
+    cluster.setMembership(NORTH, NURSE, false);
+    DeviceSync pull = describePull(STORE, false, new StartPosition.At(reader.getCursor()));
+    cluster.advanceTime(10);
+    recordPull(new StartPosition.Beginning());
+    cluster.commitCommand(NORTH.partition(), new Command.RecordPulls(List.of(pull)));
+    assertThat(reloadEpochs()).isEmpty();
+  }
+
+  @Test
   void pullWithoutStoreConfirmsNothing() {
     cluster.assignPatient("p1", NORTH);
     recordPull(null, false, new StartPosition.Beginning());
@@ -102,7 +125,6 @@ final class DeviceRegistryTest {
   void eachStoreConfirmsSeparatelyAndOnlyAfterItsErasure() {
     cluster.assignPatient("p1", NORTH);
     reader.pullAll();
-    recordPull(null, false, new StartPosition.At(reader.getCursor()));
     recordPull("upgraded", false, new StartPosition.At(reader.getCursor()));
     recordPull("new", false, new StartPosition.Beginning());
     cluster.purgePatient("p1");

@@ -8,12 +8,15 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /** The route table. Every route except the console's is also described in {@code openapi.yaml}. */
 public final class ApiRoutes {
-  private static final long CLUSTER_CALL_CHECK_TIMEOUT_MILLIS = 1_000;
+  /** How long a cluster call waits for the caller's directory, if it only reads. */
+  private static final long CLUSTER_READ_CHECK_MILLIS = 1_000;
+
+  /** The same for a change. It outlasts an election. */
+  private static final long CLUSTER_CHANGE_CHECK_MILLIS = 4_000;
 
   private ApiRoutes() {}
 
@@ -48,20 +51,21 @@ public final class ApiRoutes {
 
   /** An operator must be able to inspect and repair a cluster whose user directory is down. */
   private static Route addSuspensionCheck(Route route, Services services) {
-    Route.UserCheck check = user -> services.admin().get().authorizeUser(user);
     if (!route.segments().contains("cluster") && !route.segments().contains("session")) {
-      return route.withUserCheck(check);
+      return route.withUserCheck(user -> services.admin().get().authorizeUser(user));
     }
+    long timeoutMillis =
+        route.isAdminChange() ? CLUSTER_CHANGE_CHECK_MILLIS : CLUSTER_READ_CHECK_MILLIS;
+    // A node that has not joined, or that awaits a restore, has no directory and no service.
     return route.withUserCheck(
         user ->
             CompletableFuture.completedFuture(user)
-                .thenCompose(check::authorizeUser)
+                .thenCompose(_ -> services.admin().get().authorizeOperator(user, timeoutMillis))
                 .exceptionallyCompose(
                     failure ->
                         ApiCalls.toApiException(failure).getCode() == ErrorCode.FORBIDDEN
                             ? CompletableFuture.failedFuture(failure)
-                            : CompletableFuture.allOf())
-                .completeOnTimeout(null, CLUSTER_CALL_CHECK_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS));
+                            : CompletableFuture.allOf()));
   }
 
   /** The controller stores the keys of cluster calls, which must work without the partitions. */

@@ -1,5 +1,6 @@
 package io.epochsync.server.api;
 
+import static java.net.HttpURLConnection.HTTP_INTERNAL_ERROR;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -8,6 +9,7 @@ import io.epochsync.core.directory.Target;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ErrorCode;
 import io.epochsync.server.auth.Permission;
+import io.epochsync.server.auth.Principal;
 import io.epochsync.server.http.Request;
 import io.epochsync.server.http.Response;
 import io.epochsync.server.http.Route;
@@ -32,7 +34,7 @@ import java.util.stream.Collectors;
 /**
  * One run of {@code POST /v1/admin/batch}. Teams are created first. The other calls form one
  * sequence per user or patient, and a bounded number of sequences run at a time. Each call is
- * authorized by itself. Its steps run on worker threads.
+ * authorized by itself when it starts. Its steps run on worker threads.
  */
 final class Batch {
   private static final int MAX_REQUESTS = 5000;
@@ -40,14 +42,18 @@ final class Batch {
   /** All of them must finish within one request timeout, even if their patients are large. */
   private static final int MAX_CONCURRENT_CALLS = 512;
 
+  private final AdminService service;
   private final Executor workers;
   private final Response[] responses;
   private final List<Queue<Call>> teamCreations = new ArrayList<>();
   private final Map<Target, Queue<Call>> callsByTarget = new LinkedHashMap<>();
 
+  private volatile boolean hasUnfinishedTeamCreation;
+
   private record Call(int index, Request request) {}
 
-  private Batch(int requestCount, Executor workers) {
+  private Batch(int requestCount, AdminService service, Executor workers) {
+    this.service = service;
     this.workers = workers;
     responses = new Response[requestCount];
   }
@@ -71,7 +77,7 @@ final class Batch {
         request
             .parseBody("requests")
             .getObjects("requests", MAX_REQUESTS, "method", "path", "body");
-    Batch batch = new Batch(elements.size(), workers);
+    Batch batch = new Batch(elements.size(), service.get(), workers);
     for (int index = 0; index < elements.size(); index++) {
       Parameters element = elements.get(index);
       try {
@@ -100,11 +106,11 @@ final class Batch {
                     : error);
       }
     }
-    List<Queue<Call>> sequences = batch.sortSequences(service.get());
+    List<Queue<Call>> sequences = batch.sortSequences();
     return batch
         .runSequences(batch.teamCreations)
         .thenComposeAsync(_ -> batch.runSequences(sequences), workers)
-        .thenApplyAsync(_ -> batch.encodeResponses(), workers);
+        .thenApplyAsync(_ -> batch.encodeResponses(requireNonNull(request.principal())), workers);
   }
 
   private void addCall(Call call) {
@@ -117,7 +123,7 @@ final class Batch {
   }
 
   /** Calls that run at the same time in one directory share its log entries and messages. */
-  private List<Queue<Call>> sortSequences(AdminService service) {
+  private List<Queue<Call>> sortSequences() {
     return callsByTarget.keySet().stream()
         .sorted(Comparator.comparingInt(service::getDirectoryPartition))
         .map(target -> requireNonNull(callsByTarget.get(target)))
@@ -144,33 +150,93 @@ final class Batch {
       return;
     }
     Call call = sequence.remove();
-    Route.Handler handler = (Route.Handler) call.request.match().route().action();
-    completedFuture(call.request)
-        .thenCompose(handler::handleRequest)
+    service
+        .authorizeUser(call.request.getActor())
+        .thenComposeAsync(_ -> runCall(call, !sequence.isEmpty()), workers)
         .exceptionally(Response::createProblem)
         .thenAcceptAsync(
             response -> {
               responses[call.index] = response;
-              if (response.status() == ErrorCode.UNAVAILABLE.getHttpStatus()) {
-                skipCalls(sequence);
+              if (isUnfinished(response)) {
+                if (AccessRoutes.findTarget(call.request) == null) {
+                  hasUnfinishedTeamCreation = true;
+                }
+                skipCalls(sequence, response);
               }
               runNextCall(sequence, pendingSequences, runner);
             },
             workers);
   }
 
+  /** A refusal is stored before a successor runs, so that no repeat runs the two in reverse. */
+  private CompletableFuture<Response> runCall(Call call, boolean hasSuccessor) {
+    Request request = call.request;
+    return invokeHandler(request)
+        .thenComposeAsync(
+            response -> {
+              int status = response.status();
+              if (status == ErrorCode.NOT_FOUND.getHttpStatus() && hasUnfinishedTeamCreation) {
+                throw new ApiException(
+                    ErrorCode.UNAVAILABLE,
+                    "the call was not run, because it may need a team whose creation has not finished");
+              }
+              boolean dependsOnState =
+                  status == ErrorCode.NOT_FOUND.getHttpStatus()
+                      || status == ErrorCode.CONFLICT.getHttpStatus();
+              if (!dependsOnState || !hasSuccessor || !hasResultInDirectory(request)) {
+                return completedFuture(response);
+              }
+              return service
+                  .recordRefusal(
+                      request.getCall(), requireNonNull(AccessRoutes.findTarget(request)))
+                  .thenComposeAsync(
+                      isRefused -> isRefused ? completedFuture(response) : invokeHandler(request),
+                      workers);
+            },
+            workers);
+  }
+
+  private static CompletableFuture<Response> invokeHandler(Request request) {
+    Route.Handler handler = (Route.Handler) request.match().route().action();
+    return completedFuture(request)
+        .thenCompose(handler::handleRequest)
+        .exceptionally(Response::createProblem);
+  }
+
+  /** A held write itself remembers the decisions on it. */
+  private static boolean hasResultInDirectory(Request request) {
+    Route route = request.match().route();
+    return request.getCall().key() != null
+        && route.isAdminChange()
+        && !route.segments().contains("held");
+  }
+
+  /** Returns whether a repeat of the batch can still run the call that got {@code response}. */
+  private static boolean isUnfinished(Response response) {
+    return response.status() >= HTTP_INTERNAL_ERROR
+        || response.status() == ErrorCode.FORBIDDEN.getHttpStatus();
+  }
+
   /** Otherwise a repeat of the batch would run the failed call after those that follow it. */
-  private void skipCalls(Queue<Call> sequence) {
+  private void skipCalls(Queue<Call> sequence, Response failure) {
     Response skipped =
-        Response.createProblem(
-            new ApiException(
-                ErrorCode.UNAVAILABLE,
-                "the call was not run, because an earlier call for its user or patient got status 503"));
+        failure.status() == ErrorCode.FORBIDDEN.getHttpStatus()
+            ? failure
+            : Response.createProblem(
+                new ApiException(
+                    ErrorCode.UNAVAILABLE,
+                    "the call was not run, because an earlier call for its user or patient got status "
+                        + failure.status()));
     sequence.forEach(call -> responses[call.index] = skipped);
     sequence.clear();
   }
 
-  private Response encodeResponses() {
+  private Response encodeResponses(Principal principal) {
+    if (principal.isExpired() && Arrays.stream(responses).anyMatch(Batch::isUnfinished)) {
+      // A caller repeats the batch after this status, and then renews its token.
+      throw new ApiException(
+          ErrorCode.UNAVAILABLE, "the token expired before the batch finished; repeat it");
+    }
     byte[] body =
         Arrays.stream(responses)
             .map(

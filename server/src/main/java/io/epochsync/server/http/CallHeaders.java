@@ -4,9 +4,11 @@ import io.epochsync.cluster.api.AdminCall;
 import io.epochsync.core.model.Hashes;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ErrorCode;
+import io.epochsync.server.auth.Principal;
 import io.epochsync.server.json.Documents;
 import io.epochsync.server.json.Parameters;
 import io.netty.handler.codec.http.HttpHeaders;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -39,13 +41,14 @@ record CallHeaders(@Nullable String key, long expiresAtMillis) {
     }
     // With both headers, the caller has stated which copies may run.
     boolean hasBothHeaders = key != null && expiresAtMillis != AdminCall.NO_EXPIRY;
+    Principal principal = Objects.requireNonNull(request.principal());
     AdminCall call =
         new AdminCall(
             request.getActor(),
             key,
             key == null ? 0 : hashRequest(request),
             expiresAtMillis,
-            hasBothHeaders ? () -> false : isAbandoned);
+            () -> principal.isExpired() || (!hasBothHeaders && isAbandoned.getAsBoolean()));
     call.requireNotAbandoned();
     return call;
   }

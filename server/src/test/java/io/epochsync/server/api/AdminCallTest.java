@@ -86,6 +86,19 @@ class AdminCallTest {
   }
 
   @Test
+  void repeatedBatchDoesNotRunARefusedCallAfterItsSuccessor() throws Exception {
+    String assignment =
+        "{'method':'PUT','path':'/v1/admin/patients/moved/teams','body':{'teams':['%s']}}";
+    String batch =
+        "{'requests':" + List.of(assignment.formatted("late"), assignment.formatted("north")) + "}";
+    assertThat(sendWithKey("refused", "POST batch", batch)).contains("'status':404");
+    sendCall("PUT teams/late", "");
+
+    assertThat(sendWithKey("refused", "POST batch", batch)).contains("'status':409");
+    assertThat(sendCall("GET patients/moved", "")).contains("'teams':['north']");
+  }
+
+  @Test
   void expiredOrMalformedHeaderHasNoEffect() throws Exception {
     String grant = "PUT teams/north/members/u4";
     assertThat(sendCall(grant, "", Map.of("Request-Expires", "2020-01-01T00:00:00Z")))

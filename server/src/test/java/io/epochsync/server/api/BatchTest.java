@@ -22,34 +22,77 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class BatchTest {
+  private static final String TEAM_CREATION = "/v1/admin/teams/down";
+
+  private final List<String> paths = new ArrayList<>();
+  private int authorizedCallCount = Integer.MAX_VALUE;
+
   @Test
   void callWithAnUnknownOutcomeStopsOnlyTheLaterCallsOfItsTarget() {
-    List<String> users = new ArrayList<>();
-    Route grant =
-        Route.create(
-            "PUT /members/{user}",
-            request -> {
-              String user = request.getPathParameter("user");
-              users.add(user);
-              return user.equals("a")
-                  ? failedFuture(new ApiException(ErrorCode.UNAVAILABLE, "no leader"))
-                  : completedFuture(Response.createDocument(Map.of()));
-            },
-            Permission.ACCESS);
-    // A batch asks the service only for the partitions of its targets.
+    String down = formatGrant("down", "a");
+    String other = formatGrant("north", "b");
+
+    assertThat(runBatch(down, other, down, other)).containsOnlyOnce("the call was not run");
+    assertThat(paths).containsExactlyInAnyOrder(down, other, other);
+  }
+
+  @Test
+  void callThatMayNeedAnUnfinishedTeamStopsTheLaterCallsOfItsTarget() {
+    String unknown = formatGrant("unknown", "a");
+
+    assertThat(runBatch(TEAM_CREATION, unknown, formatGrant("north", "a")))
+        .doesNotContain("\"status\":404", "\"status\":200");
+    assertThat(paths).containsExactly(TEAM_CREATION, unknown);
+  }
+
+  @Test
+  void noCallStartsAfterTheSuspensionOfTheCaller() {
+    String grant = formatGrant("north", "a");
+    authorizedCallCount = 1;
+
+    assertThat(runBatch(grant, grant, formatGrant("north", "b"))).contains("is suspended");
+    assertThat(paths).hasSize(1);
+  }
+
+  private static String formatGrant(String team, String user) {
+    return "/v1/admin/teams/" + team + "/members/" + user;
+  }
+
+  private CompletableFuture<Response> handleCall(Request request) {
+    paths.add(String.join("/", request.match().segments()));
+    return switch (request.getPathParameter("team")) {
+      case "down" -> failedFuture(new ApiException(ErrorCode.UNAVAILABLE, "no leader"));
+      case "unknown" -> failedFuture(new ApiException(ErrorCode.NOT_FOUND, "no team"));
+      default -> completedFuture(Response.createDocument(Map.of()));
+    };
+  }
+
+  private CompletableFuture<Void> authorizeUser() {
+    return authorizedCallCount-- > 0
+        ? CompletableFuture.allOf()
+        : failedFuture(new ApiException(ErrorCode.FORBIDDEN, "admin is suspended"));
+  }
+
+  /** Returns the response to a batch without a key that has a PUT of each of {@code callPaths}. */
+  private String runBatch(String... callPaths) {
+    List<Route> routes =
+        Stream.of("PUT /v1/admin/teams/{team}", "PUT /v1/admin/teams/{team}/members/{user}")
+            .map(signature -> Route.create(signature, this::handleCall, Permission.ACCESS))
+            .toList();
+    // Besides that, such a batch asks the service only for the partitions of its targets.
     AdminService service =
         (AdminService)
             Proxy.newProxyInstance(
-                getClass().getClassLoader(), new Class<?>[] {AdminService.class}, (_, _, _) -> 0);
-    Route batch = Batch.createRoute(List.of(grant), () -> service, Runnable::run);
-    var calls =
-        Stream.of("a", "b", "a", "b")
-            .map(user -> Map.of("method", "PUT", "path", "/members/" + user))
-            .toList();
+                getClass().getClassLoader(),
+                new Class<?>[] {AdminService.class},
+                (_, method, _) -> method.getName().equals("authorizeUser") ? authorizeUser() : 0);
+    Route batch = Batch.createRoute(routes, () -> service, Runnable::run);
+    var calls = Stream.of(callPaths).map(path -> Map.of("method", "PUT", "path", path)).toList();
     Request request =
         new Request(
             new Router(List.of(batch)).findRoute("POST", "/v1/admin/batch"),
@@ -67,9 +110,6 @@ class BatchTest {
 
     Response response = ((Route.Handler) batch.action()).handleRequest(request).join();
 
-    assertThat(users).containsExactlyInAnyOrder("a", "b", "b");
-    assertThat(response.body().get())
-        .asString(StandardCharsets.UTF_8)
-        .containsOnlyOnce("the call was not run");
+    return new String(response.body().get(), StandardCharsets.UTF_8);
   }
 }

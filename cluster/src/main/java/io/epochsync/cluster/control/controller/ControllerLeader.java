@@ -120,6 +120,7 @@ final class ControllerLeader {
           commitFeatureLevel(OperatorCall.CODEC.read(body), body.readVarintAsInt());
       case DECLARE_RESTORE -> declareRestore(OperatorCall.CODEC.read(body), body.readString());
       case OPEN_CLUSTER -> commitCall(OperatorCall.CODEC.read(body), this::planOpening);
+      case RECORD_CALL -> commitCall(OperatorCall.CODEC.read(body), List::of, body.readBoolean());
       case ADVANCE_RESTORE -> {
         ClusterManifest.Step step = ClusterManifest.Step.CODEC.read(body);
         yield commitChange(() -> RestoreStepPlanner.planStep(state, step, loop.getRandom()));
@@ -187,15 +188,22 @@ final class ControllerLeader {
   /** Commits the change of {@code call} unless it has run before, and returns its first result. */
   private CompletableFuture<byte[]> commitCall(
       OperatorCall call, Supplier<List<StateRecord>> planner) {
+    return commitCall(call, planner, false);
+  }
+
+  /** {@code hasOtherEffect} says that {@code call} has changed something outside the controller. */
+  private CompletableFuture<byte[]> commitCall(
+      OperatorCall call, Supplier<List<StateRecord>> planner, boolean hasOtherEffect) {
     return changes
-        .commitChange(() -> planCall(call, planner))
+        .commitChange(() -> planCall(call, planner, hasOtherEffect))
         .thenApply(
             _ ->
                 OperatorCall.RESULT_CODEC.encode(
                     state.getRecentCalls().findCall(call.id()).orElseThrow()));
   }
 
-  private List<StateRecord> planCall(OperatorCall call, Supplier<List<StateRecord>> planner) {
+  private List<StateRecord> planCall(
+      OperatorCall call, Supplier<List<StateRecord>> planner, boolean hasOtherEffect) {
     if (state.getRecentCalls().findCall(call.id()).isPresent()) {
       return List.of();
     }
@@ -214,7 +222,10 @@ final class ControllerLeader {
             .getRecentCalls()
             .withCall(
                 new RecentCalls.Call(
-                    call.id(), call.fingerprint(), !records.isEmpty(), ring.getNewestKeyId())));
+                    call.id(),
+                    call.fingerprint(),
+                    hasOtherEffect || !records.isEmpty(),
+                    ring.getNewestKeyId())));
   }
 
   private CompletableFuture<byte[]> commitFeatureLevel(OperatorCall call, int level) {

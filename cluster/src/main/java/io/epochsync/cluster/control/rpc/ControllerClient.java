@@ -116,6 +116,12 @@ public final class ControllerClient {
         .sendRequest(ControllerRequest.Type.OPEN_CLUSTER, new ByteWriter());
   }
 
+  /** Stores {@code isChanged} as the result of {@code call} unless it has one, and returns that. */
+  public CompletableFuture<RecentCalls.Call> recordCall(AdminCall call, boolean isChanged) {
+    return new OperatorExchange(loop, this, call)
+        .sendRequest(ControllerRequest.Type.RECORD_CALL, new ByteWriter().writeBoolean(isChanged));
+  }
+
   public CompletableFuture<Void> advanceRestore(ClusterManifest.Step step) {
     return runCommand(
         ControllerRequest.Type.ADVANCE_RESTORE,

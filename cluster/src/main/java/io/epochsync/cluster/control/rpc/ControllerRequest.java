@@ -40,7 +40,9 @@ public record ControllerRequest(Type type, long knownVersion, byte[] body) {
     /** An {@link OperatorCall}. */
     OPEN_CLUSTER,
     /** A {@code ClusterManifest.Step}. */
-    ADVANCE_RESTORE
+    ADVANCE_RESTORE,
+    /** An {@link OperatorCall} that has run without the controller, and whether it was a change. */
+    RECORD_CALL
   }
 
   public static ControllerRequest decode(byte[] bytes) {

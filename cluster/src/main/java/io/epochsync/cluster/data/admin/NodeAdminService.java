@@ -82,26 +82,17 @@ public final class NodeAdminService implements AdminService {
 
   @Override
   public CompletableFuture<Boolean> createTeam(AdminCall call, String team) {
-    return runOnLoop(() -> keys.decideOnce(call, () -> createUnknownTeam(call, team)));
+    return runOnLoop(() -> createUnknownTeam(call, team));
   }
 
   @Override
   public CompletableFuture<Boolean> setLateNotes(AdminCall call, String team, boolean isEnabled) {
-    Command command = new Command.SetLateNotes(team, isEnabled, call.actor());
+    Command.Setting setting = new Command.SetLateNotes(team, isEnabled, call.actor());
     return runOnLoop(
         () ->
             view.requireTeam(team)
                 .thenCompose(
-                    found ->
-                        keys.decideOnce(
-                            call,
-                            () ->
-                                readLateNoteSetting(found)
-                                    .thenCompose(
-                                        wasEnabled ->
-                                            adminRouter
-                                                .executeCommand(call, found.partition(), command)
-                                                .thenApply(_ -> wasEnabled != isEnabled)))));
+                    found -> adminRouter.executeOnce(call, hashes, found.partition(), setting)));
   }
 
   @Override
@@ -162,20 +153,39 @@ public final class NodeAdminService implements AdminService {
                 ErrorCode.CONFLICT,
                 "user " + user + " is the caller, and only another administrator can suspend them");
           }
-          return directories
-              .runCall(call, Target.ofUser(user), new AccessOperation.SetSuspension(isSuspended))
-              // A repeat fences again, because the first call can have ended before its fence.
-              .thenCompose(
-                  result ->
-                      isSuspended
-                          ? suspensions.awaitFence(user).thenApply(_ -> result)
-                          : completedFuture(result));
+          if (user.equals(call.actor())) {
+            // In the directory's queue, the call could end a suspension that has overtaken it.
+            return suspensions
+                .readActiveUser(user)
+                .thenApply(
+                    entry ->
+                        new AccessResult(
+                            new AccessOutcome(AccessOutcome.Status.UNCHANGED, 0, null),
+                            entry.teams(),
+                            List.of()));
+          }
+          return directories.runCall(
+              call, Target.ofUser(user), new AccessOperation.SetSuspension(isSuspended));
         });
   }
 
   @Override
   public CompletableFuture<Void> authorizeUser(String user) {
     return runOnLoop(() -> suspensions.authorizeUser(user));
+  }
+
+  @Override
+  public CompletableFuture<Void> authorizeOperator(String user, long timeoutMillis) {
+    return runOnLoop(() -> suspensions.authorizeOperator(user, timeoutMillis));
+  }
+
+  @Override
+  public CompletableFuture<Boolean> recordRefusal(AdminCall call, Target target) {
+    return runOnLoop(
+        () ->
+            directories
+                .recordStatus(call, target, AccessOutcome.Status.REFUSED)
+                .thenApply(status -> status == AccessOutcome.Status.REFUSED));
   }
 
   @Override
@@ -273,16 +283,27 @@ public final class NodeAdminService implements AdminService {
 
   private PatientImport createImport(AdminCall call, List<ImportedPatient> patients) {
     return new PatientImport(
-        loop, view, hashes, adminRouter, directories, importedPatients, call, patients);
+        loop,
+        view,
+        hashes,
+        adminRouter,
+        directories,
+        suspensions,
+        importedPatients,
+        call,
+        patients);
   }
 
-  /** A team is never deleted, so a delayed copy of its creation cannot undo a later call. */
+  /**
+   * The result is stored first. A team is never deleted, so a repeated or delayed creation cannot
+   * undo a later call.
+   */
   private CompletableFuture<Boolean> createUnknownTeam(AdminCall call, String team) {
-    return view.resolveTeam(team)
+    return keys.decideOnce(call, () -> view.resolveTeam(team).thenApply(Optional::isEmpty))
         .thenCompose(
-            found -> {
-              if (found.isPresent()) {
-                return completedFuture(false);
+            isNew -> {
+              if (!isNew || view.findCachedTeam(team) != null) {
+                return completedFuture(isNew);
               }
               call.requireRemainingMillis(loop.getWallMillis());
               return view.createTeam(team).thenApply(_ -> true);

@@ -9,6 +9,7 @@ import io.epochsync.cluster.api.AdminCall;
 import io.epochsync.cluster.api.AdminService;
 import io.epochsync.cluster.api.AdminService.ImportOutcome;
 import io.epochsync.cluster.data.AdmissionQueue;
+import io.epochsync.cluster.data.fence.SuspensionFence;
 import io.epochsync.cluster.data.routing.AdminRouter;
 import io.epochsync.cluster.data.routing.Directories;
 import io.epochsync.consensus.runtime.EventLoop;
@@ -19,6 +20,7 @@ import io.epochsync.core.command.Command;
 import io.epochsync.core.command.CommandResult;
 import io.epochsync.core.command.WriteOutcome;
 import io.epochsync.core.directory.AccessOperation;
+import io.epochsync.core.directory.AccessOutcome;
 import io.epochsync.core.directory.Target;
 import io.epochsync.core.model.Author;
 import io.epochsync.core.model.Hashes;
@@ -37,6 +39,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -53,11 +56,14 @@ final class PatientImport {
   private final Hashes hashes;
   private final AdminRouter adminRouter;
   private final Directories directories;
+  private final SuspensionFence suspensions;
   private final AdmissionQueue importedPatients;
   private final AdminCall call;
   private final List<AdminService.ImportedPatient> patients;
   private final Map<String, TeamRef> teams = new HashMap<>();
   private final Map<String, CompletableFuture<ImportOutcome>> submitted = new HashMap<>();
+  private final List<CompletableFuture<Void>> uncheckedLines = new ArrayList<>();
+  private boolean isCheckRunning;
 
   /** {@code image} is null if the patient exceeds a size limit. */
   private record Encoded(AdminService.ImportedPatient source, byte @Nullable [] image) {}
@@ -73,6 +79,7 @@ final class PatientImport {
       Hashes hashes,
       AdminRouter adminRouter,
       Directories directories,
+      SuspensionFence suspensions,
       AdmissionQueue importedPatients,
       AdminCall call,
       List<AdminService.ImportedPatient> patients) {
@@ -82,6 +89,7 @@ final class PatientImport {
     this.adminRouter = adminRouter;
     this.directories = directories;
     this.importedPatients = importedPatients;
+    this.suspensions = suspensions;
     this.call = call;
     this.patients = patients;
   }
@@ -170,7 +178,9 @@ final class PatientImport {
     Target target = Target.ofPatient(patient.source.patient());
     CompletableFuture<ImportOutcome> result =
         importedPatients
-            .submit(1, () -> directories.runCall(part, target, creation))
+            .submit(
+                1,
+                () -> authorizeLine().thenCompose(_ -> directories.runCall(part, target, creation)))
             .thenCompose(
                 created ->
                     switch (created.outcome().status()) {
@@ -201,7 +211,11 @@ final class PatientImport {
                 switch (outcome) {
                   case CREATED, FILLED -> skipped;
                   case EXISTING ->
-                      canFill.thenCompose(fills -> fills ? fillPatient(part, line) : skipped);
+                      canFill.thenCompose(
+                          fills ->
+                              fills
+                                  ? authorizeLine().thenCompose(_ -> fillPatient(part, line))
+                                  : skipped);
                   default -> completedFuture(outcome);
                 });
     submitted.put(
@@ -226,7 +240,55 @@ final class PatientImport {
                 Failures.unwrap(failure) instanceof ApiException refusal
                         && refusal.getCode() == ErrorCode.NOT_FOUND
                     ? completedFuture(ImportOutcome.PURGED)
-                    : failedFuture(failure));
+                    : failedFuture(failure))
+        .thenCompose(outcome -> recordFill(part, patient.patient(), outcome));
+  }
+
+  /** A purge of {@code patient} erases the mutation's key, so the directory keeps the outcome. */
+  private CompletableFuture<ImportOutcome> recordFill(
+      AdminCall part, String patient, ImportOutcome outcome) {
+    if (part.key() == null
+        || (outcome != ImportOutcome.FILLED && outcome != ImportOutcome.PURGED)) {
+      return completedFuture(outcome);
+    }
+    return directories
+        .recordStatus(
+            part.createPart(0),
+            Target.ofPatient(patient),
+            outcome == ImportOutcome.FILLED
+                ? AccessOutcome.Status.FILLED
+                : AccessOutcome.Status.PATIENT_PURGED)
+        .thenApply(
+            status -> status == AccessOutcome.Status.FILLED ? ImportOutcome.FILLED : outcome);
+  }
+
+  /** Fails if the caller is suspended. Concurrent lines share a check, and keep their order. */
+  private CompletableFuture<Void> authorizeLine() {
+    CompletableFuture<Void> authorization = new CompletableFuture<>();
+    uncheckedLines.add(authorization);
+    startCheck();
+    return authorization;
+  }
+
+  private void startCheck() {
+    if (isCheckRunning || uncheckedLines.isEmpty()) {
+      return;
+    }
+    isCheckRunning = true;
+    List<CompletableFuture<Void>> lines = List.copyOf(uncheckedLines);
+    uncheckedLines.clear();
+    Futures.onComplete(
+        loop,
+        suspensions.authorizeUser(call.actor()),
+        _ -> finishCheck(lines, line -> line.complete(null)),
+        failure -> finishCheck(lines, line -> line.completeExceptionally(failure)));
+  }
+
+  private void finishCheck(
+      List<CompletableFuture<Void>> lines, Consumer<CompletableFuture<Void>> completion) {
+    lines.forEach(completion);
+    isCheckRunning = false;
+    startCheck();
   }
 
   /** Returns empty if {@code home} is no longer the patient's home. */

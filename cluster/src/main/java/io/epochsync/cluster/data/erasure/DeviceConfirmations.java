@@ -31,8 +31,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Records the pulls that this shard serves, and finds the devices that may still hold removed data.
- * Pulls are committed in batches, and only one that may fill an unknown store waits for that. Owned
- * by the event loop.
+ * Pulls are committed in batches, and only one that may fill an unknown store, or that confirms the
+ * removal of a team, waits for that. Owned by the event loop.
  */
 public final class DeviceConfirmations {
   public static final PartitionCall<Query, Answer> LIST_PENDING =
@@ -95,10 +95,46 @@ public final class DeviceConfirmations {
     if (team == null || sync == null || (sync.hasCopy() && !mayBeSignificant(state, team, sync))) {
       return completedFuture(null);
     }
+    if (sync.kind() == DeviceSync.Kind.REMOVAL_CONFIRMED) {
+      // A client repeats its confirmation only until it is answered.
+      return bufferPull(replica, sync, true)
+          .thenCompose(_ -> replica.leases.acquire())
+          .thenRun(() -> requireMembershipEpoch(replica, sync));
+    }
     boolean mustWait =
         team.findDenial(sender.reader()) == null
             && !(position instanceof StartPosition.At(Cursor cursor)
                 && state.hasInHistory(cursor.timeline()));
+    return bufferPull(replica, sync, mustWait);
+  }
+
+  /** Notes that the stream of {@code sender} still receives pages. That confirms no removal. */
+  public void recordOpenStream(PartitionReplica replica, Team team, DeviceSync.Sender sender) {
+    DeviceSync sync =
+        new DeviceSync(
+            team.getName(),
+            sender.reader(),
+            DeviceSync.Kind.CONFIRMED,
+            0,
+            loop.getWallMillis(),
+            sender.store(),
+            sender.client());
+    if (mayBeSignificant(replica.getState(), team, sync)) {
+      bufferPull(replica, sync, false);
+    }
+  }
+
+  /** {@link Team#recordSync} can have ignored {@code confirmation} if there was a grant. */
+  private static void requireMembershipEpoch(PartitionReplica replica, DeviceSync confirmation) {
+    Team team = replica.getState().findTeam(confirmation.team());
+    if (team == null || team.getMembershipEpoch() != confirmation.accessEpoch()) {
+      throw new UnavailableException(
+          "team " + confirmation.team() + " gained a member while the erasure was recorded");
+    }
+  }
+
+  private CompletableFuture<Void> bufferPull(
+      PartitionReplica replica, DeviceSync sync, boolean mustWait) {
     if (bufferedCount == MAX_BUFFERED_SYNCS) {
       return mustWait
           ? failedFuture(

@@ -12,8 +12,10 @@ import io.epochsync.cluster.data.routing.AdminRouter;
 import io.epochsync.cluster.data.routing.PartitionCall;
 import io.epochsync.cluster.data.routing.PartitionRouter;
 import io.epochsync.consensus.runtime.EventLoop;
+import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.command.Command;
 import io.epochsync.core.export.BackupCatalog;
+import io.epochsync.core.model.Hashes;
 import io.epochsync.core.recovery.ExportCursor;
 import io.epochsync.core.recovery.RestoreBatch;
 import io.epochsync.protocol.ApiException;
@@ -40,6 +42,7 @@ public final class NodeExportService implements ExportService {
 
   private final EventLoop loop;
   private final ClusterView view;
+  private final Hashes hashes;
   private final PartitionRouter router;
   private final AdminRouter adminRouter;
   private final ExportRead.Factory exportReads;
@@ -54,6 +57,7 @@ public final class NodeExportService implements ExportService {
       IntFunction<ExportRead.Factory> ownerExports) {
     this.loop = loop;
     this.view = view;
+    hashes = new Hashes(view.getDataId());
     this.router = router;
     this.adminRouter = adminRouter;
     this.exportReads = exportReads;
@@ -100,7 +104,8 @@ public final class NodeExportService implements ExportService {
         loop,
         () ->
             adminRouter
-                .executeCommand(call, BackupCatalog.PARTITION, new Command.ReportBackups(report))
+                .executeOnce(
+                    call, hashes, BackupCatalog.PARTITION, new Command.ReportBackups(report))
                 .thenAccept(_ -> {}));
   }
 
@@ -127,10 +132,13 @@ public final class NodeExportService implements ExportService {
     return new StreamStart(cursor.encode(), router.getReplicaUrls(cursor.stream()));
   }
 
-  private CompletableFuture<Void> commitEverywhere(AdminCall call, Command command) {
+  private CompletableFuture<Void> commitEverywhere(AdminCall call, Command.Setting setting) {
     if (view.isAwaitingRestore()) {
       throw OriginRecord.createUnfinishedError();
     }
-    return adminRouter.executeInAllPartitions(call, command);
+    return Futures.callAll(
+            router.listPartitions(),
+            partition -> adminRouter.executeOnce(call, hashes, partition, setting))
+        .thenAccept(_ -> {});
   }
 }

@@ -1,34 +1,32 @@
 package io.epochsync.cluster.data.fence;
 
 import io.epochsync.cluster.ClusterView;
+import io.epochsync.cluster.api.ApiCalls;
 import io.epochsync.cluster.api.ResponseChannel;
 import io.epochsync.cluster.control.state.HistoryRecord;
 import io.epochsync.cluster.data.admin.DeviceLookup;
-import io.epochsync.cluster.data.replica.PartitionLeader;
 import io.epochsync.cluster.data.replica.PartitionReplica;
 import io.epochsync.cluster.data.routing.Directories;
-import io.epochsync.cluster.data.routing.PartitionCall;
 import io.epochsync.cluster.data.routing.PartitionRouter;
+import io.epochsync.consensus.UnavailableException;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
-import io.epochsync.core.command.Command;
 import io.epochsync.core.directory.Target;
+import io.epochsync.core.directory.UserEntry;
 import io.epochsync.core.model.PartitionTable;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ErrorCode;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Applies suspensions to administrators and reviewers, whose tokens need no membership.
  *
- * <p>A gate sends to such a user only while its {@link AdministratorCache} has the user. After the
- * directory has committed a suspension, every partition commits {@link Command.FenceSuspensions},
- * which invalidates that entry, and awaits its fence. A later entry needs a later directory lookup,
- * which finds the suspension. Owned by the event loop.
+ * <p>A gate sends to such a user only while its {@link AdministratorCache} has the user. When the
+ * directory commits a suspension, it sends a message to every partition, which invalidates that
+ * entry, and awaits their fences. A later entry needs a later directory lookup, which finds the
+ * suspension. Owned by the event loop.
  */
 public final class SuspensionFence {
   private final EventLoop loop;
@@ -36,9 +34,7 @@ public final class SuspensionFence {
   private final PartitionRouter router;
   private final Directories directories;
   private final PartitionTable<PartitionReplica> replicas;
-  private final Set<String> nextUsers = new LinkedHashSet<>();
-  private CompletableFuture<Void> nextRound = new CompletableFuture<>();
-  private boolean isRoundRunning;
+  private final SuspensionPoll poll;
   private @Nullable HistoryRecord cachedHistory;
 
   public SuspensionFence(
@@ -46,7 +42,9 @@ public final class SuspensionFence {
       ClusterView view,
       PartitionRouter router,
       Directories directories,
-      PartitionTable<PartitionReplica> replicas) {
+      PartitionTable<PartitionReplica> replicas,
+      SuspensionPoll poll) {
+    this.poll = poll;
     this.loop = loop;
     this.view = view;
     this.router = router;
@@ -83,56 +81,49 @@ public final class SuspensionFence {
   }
 
   /**
-   * Completes when no node can send record data to {@code user}, whose suspension is committed.
-   * Concurrent suspensions share one round over the partitions.
+   * As {@link #authorizeUser}, but the replicas that can be reached decide if the directory fails
+   * or does not answer within {@code timeoutMillis}.
    */
-  public CompletableFuture<Void> awaitFence(String user) {
-    CompletableFuture<Void> round = nextRound;
-    nextUsers.add(user);
-    startRound();
-    return round;
+  public CompletableFuture<Void> authorizeOperator(String user, long timeoutMillis) {
+    CompletableFuture<Void> lookup = new CompletableFuture<>();
+    EventLoop.Timer timeout =
+        loop.schedule(
+            timeoutMillis,
+            () ->
+                lookup.completeExceptionally(
+                    new UnavailableException("the directory of user " + user + " is silent")));
+    Futures.forwardResult(loop, authorizeUser(user), lookup);
+    return lookup
+        .whenComplete((_, _) -> timeout.cancel())
+        .exceptionallyCompose(
+            failure ->
+                ApiCalls.toApiException(failure).getCode() == ErrorCode.FORBIDDEN
+                    ? CompletableFuture.failedFuture(failure)
+                    : poll.findSuspension(user)
+                        .thenAccept(isSuspended -> requireNotSuspended(user, isSuspended)));
+  }
+
+  /** Returns the current entry of {@code user}, or fails if the user is suspended. */
+  public CompletableFuture<UserEntry> readActiveUser(String user) {
+    return router
+        .callLeader(directories.getPartition(user), DeviceLookup.READ_USER, Target.ofUser(user))
+        .thenApply(
+            listing -> {
+              requireNotSuspended(user, listing.suspendedTeams() != null);
+              return listing.entry();
+            });
   }
 
   private CompletableFuture<Void> lookUpUser(String user, List<SendGate> gates) {
     List<AdministratorCache.Entry> entries =
         gates.stream().map(gate -> gate.administrators.getOrCreateEntry(user)).toList();
-    return router
-        .callLeader(directories.getPartition(user), DeviceLookup.READ_USER, Target.ofUser(user))
-        .thenAccept(
-            listing -> {
-              if (listing.suspendedTeams() != null) {
-                throw new ApiException(ErrorCode.FORBIDDEN, "user " + user + " is suspended");
-              }
-              entries.forEach(entry -> entry.isAuthorized = true);
-            });
+    return readActiveUser(user)
+        .thenAccept(_ -> entries.forEach(entry -> entry.isAuthorized = true));
   }
 
-  private void startRound() {
-    if (isRoundRunning || nextUsers.isEmpty()) {
-      return;
+  private static void requireNotSuspended(String user, boolean isSuspended) {
+    if (isSuspended) {
+      throw new ApiException(ErrorCode.FORBIDDEN, "user " + user + " is suspended");
     }
-    Command command = new Command.FenceSuspensions(List.copyOf(nextUsers));
-    CompletableFuture<Void> round = nextRound;
-    nextUsers.clear();
-    nextRound = new CompletableFuture<>();
-    isRoundRunning = true;
-    Futures.forwardResult(
-        loop,
-        Futures.callAll(router.listPartitions(), partition -> fencePartition(partition, command))
-            .whenComplete(
-                (_, _) -> {
-                  isRoundRunning = false;
-                  loop.execute(this::startRound);
-                })
-            .thenAccept(_ -> {}),
-        round);
-  }
-
-  /** A late copy of {@code command} only makes a read start again, so it needs no deadline. */
-  private CompletableFuture<PartitionCall.Empty> fencePartition(int partition, Command command) {
-    return router
-        .callLeader(partition, PartitionLeader.EXECUTE, command)
-        .thenCompose(
-            _ -> router.callLeader(partition, LeaseGrantor.AWAIT_FENCE, PartitionCall.EMPTY));
   }
 }

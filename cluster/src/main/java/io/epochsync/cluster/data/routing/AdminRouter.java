@@ -10,8 +10,10 @@ import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.command.Command;
 import io.epochsync.core.command.CommandResult;
+import io.epochsync.core.model.Hashes;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -53,6 +55,27 @@ public final class AdminRouter {
         partition,
         PartitionLeader.EXECUTE_BEFORE,
         deadline -> new PartitionLeader.ExpiringCommand(command, deadline));
+  }
+
+  /**
+   * Commits {@code setting} together with its result, unless {@code call} has done that before.
+   * Returns whether the first commit was a change.
+   */
+  public CompletableFuture<Boolean> executeOnce(
+      AdminCall call, Hashes hashes, int partition, Command.Setting setting) {
+    Command command =
+        new Command.RunOnce(
+            call.createId(hashes, loop),
+            call.fingerprint(),
+            call.getRetentionMillis(loop.getWallMillis()),
+            setting);
+    return executeCommand(call, partition, command)
+        .thenApply(
+            result -> {
+              var recorded = (CommandResult.CallRecorded) result;
+              call.requireFingerprint(recorded.fingerprint());
+              return Objects.requireNonNull(recorded.value()) != 0;
+            });
   }
 
   public CompletableFuture<Void> executeInAllPartitions(AdminCall call, Command command) {

@@ -196,6 +196,34 @@ public final class Directories {
    */
   public CompletableFuture<AccessResult> runCall(
       AdminCall call, Target target, AccessOperation operation) {
+    return submitCall(call, target, operation)
+        .thenApply(
+            result ->
+                switch (result.outcome().status()) {
+                  case RESULT_EXPIRED ->
+                      throw new ApiException(
+                          call.key() == null ? ErrorCode.UNAVAILABLE : ErrorCode.KEY_REUSED,
+                          "this call on "
+                              + target.id()
+                              + " has run before, and its result is no longer stored");
+                  case REFUSED ->
+                      throw new ApiException(
+                          ErrorCode.CONFLICT,
+                          "an earlier attempt of the batch refused this call, and went on to the later calls on "
+                              + target.id());
+                  default -> result;
+                });
+  }
+
+  /** Stores {@code status} as the result of {@code call} unless it has one, and returns that. */
+  public CompletableFuture<AccessOutcome.Status> recordStatus(
+      AdminCall call, Target target, AccessOutcome.Status status) {
+    return submitCall(call, target, new AccessOperation.RecordStatus(status))
+        .thenApply(result -> result.outcome().status());
+  }
+
+  private CompletableFuture<AccessResult> submitCall(
+      AdminCall call, Target target, AccessOperation operation) {
     long id =
         hashes.hashPair(
             hashes.hashPair(call.createId(hashes, loop), call.fingerprint()),
@@ -204,22 +232,10 @@ public final class Directories {
         new Command.SubmitCall(
             new Command.Submit(target, new AccessRequest(id, call.actor(), operation)),
             call.getRetentionMillis(loop.getWallMillis()));
-    return adminRouter
-        .callLeader(
-            call,
-            getPartition(target.id()),
-            AccessDriver.RUN_CALL,
-            deadline -> new AccessDriver.CallRequest(command, deadline))
-        .thenApply(
-            result -> {
-              if (result.outcome().status() == AccessOutcome.Status.RESULT_EXPIRED) {
-                throw new ApiException(
-                    call.key() == null ? ErrorCode.UNAVAILABLE : ErrorCode.KEY_REUSED,
-                    "this call on "
-                        + target.id()
-                        + " has run before, and its result is no longer stored");
-              }
-              return result;
-            });
+    return adminRouter.callLeader(
+        call,
+        getPartition(target.id()),
+        AccessDriver.RUN_CALL,
+        deadline -> new AccessDriver.CallRequest(command, deadline));
   }
 }

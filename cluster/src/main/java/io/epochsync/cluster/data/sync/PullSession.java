@@ -45,6 +45,9 @@ import org.jspecify.annotations.Nullable;
  * event loop.
  */
 final class PullSession implements GatedTransmission.Sender {
+  /** With the registry's resolution of 4 minutes, {@code lastSyncAt} is at most 5 minutes old. */
+  private static final long RECORD_INTERVAL_MILLIS = 60_000;
+
   /** An idle stream gets an empty page this often, which proves that its replica is current. */
   private static final long HEARTBEAT_MILLIS = 15_000;
 
@@ -85,6 +88,8 @@ final class PullSession implements GatedTransmission.Sender {
 
   /** Until this time, a page without events is not worth sending. */
   private long quietUntilMillis;
+
+  private long lastRecordedMillis;
 
   private EventLoop.@Nullable Timer quietTimer;
 
@@ -136,7 +141,10 @@ final class PullSession implements GatedTransmission.Sender {
     planner =
         new PullPlanner(loop, hashes, pageMemory, changePages, resyncPages, state, pull, reader);
     keepalive = new StreamKeepalive(loop, pull, this::createKeepalivePage);
-    quietUntilMillis = loop.getMonotonicMillis() + pull.request().waitSeconds() * 1000L;
+    long waitMillis = pull.request().waitSeconds() * 1000L;
+    lastRecordedMillis = loop.getMonotonicMillis();
+    quietUntilMillis =
+        lastRecordedMillis + (isFollowing ? Math.min(waitMillis, HEARTBEAT_MILLIS) : waitMillis);
   }
 
   /** Records the pull and sends its first page, once the replica is current. */
@@ -158,13 +166,12 @@ final class PullSession implements GatedTransmission.Sender {
     if (!pull.caller().hasToken()) {
       return completedFuture(null);
     }
-    var sender =
-        new DeviceSync.Sender(
-            reader,
-            pull.request().store(),
-            pull.caller().client(),
-            pull.request().isErasurePending());
-    return devices.recordPull(replica, teamName, sender, position);
+    return devices.recordPull(replica, teamName, createSender(), position);
+  }
+
+  private DeviceSync.Sender createSender() {
+    return new DeviceSync.Sender(
+        reader, pull.request().store(), pull.caller().client(), pull.request().isErasurePending());
   }
 
   boolean isOpen() {
@@ -241,6 +248,10 @@ final class PullSession implements GatedTransmission.Sender {
     Team team = checkAccess();
     if (team == null || finishMove()) {
       return;
+    }
+    if (!hasExpired && loop.getMonotonicMillis() - lastRecordedMillis >= RECORD_INTERVAL_MILLIS) {
+      lastRecordedMillis = loop.getMonotonicMillis();
+      devices.recordOpenStream(replica, team, createSender());
     }
     PagePlan plan = state.store.findLoaded(() -> planner.planNextPage(team, position, hasExpired));
     if (plan == null) {
