@@ -6,7 +6,8 @@ const STATUS_TIMEOUT_MILLIS = 5000;
 /** An unsaved note. Everything but its text is fixed when its form opens. */
 export interface Draft {
   readonly patient: string;
-  readonly record: string;
+  /** The record from which the text was copied. A new note gets its record when it is saved. */
+  readonly record?: string;
   /** The version of the chart from which an edited note was copied. A new note has none. */
   readonly baseVersion?: ViewVersion;
   /** The held write that a save withdraws. */
@@ -14,6 +15,8 @@ export interface Draft {
   readonly text: string;
   /** False while `text` is only a copy of the chart's or of a held write's. */
   readonly isModified: boolean;
+  /** The time in the note while a save is under way, by which a reloaded page recognizes that save. */
+  readonly savedAt?: string;
 }
 
 /** The drafts of one tablet, at most one for each patient. */
@@ -41,18 +44,18 @@ export class Drafts extends StoredValue<readonly Draft[]> {
   }
 
   /**
-   * Asks the server whether the targets of the drafts were purged, and erases those drafts. A tablet
-   * gets no removal for a patient that it has already lost.
+   * Asks the server whether the targets of the drafts were purged, and erases and returns those drafts.
+   * A tablet gets no removal for a patient that it has already lost, or for a discarded write.
    */
-  async erasePurgedDrafts(baseUrl: string, token: string): Promise<void> {
+  async erasePurgedDrafts(baseUrl: string, token: string): Promise<Draft[]> {
     const drafts = this.getValue();
     if (drafts.length === 0) {
-      return;
+      return [];
     }
-    const writes = drafts.map(({ patient, record }) => ({
+    const writes = drafts.map(({ patient, record, replacedKey }) => ({
       patient,
-      key: 'draft',
-      records: [record],
+      key: replacedKey ?? 'draft',
+      records: record ? [record] : [],
     }));
     const response = await fetch(`${baseUrl}/v1/writes/status`, {
       method: 'POST',
@@ -64,11 +67,17 @@ export class Drafts extends StoredValue<readonly Draft[]> {
       throw new Error(`${response.url} answered ${response.status}`);
     }
     const { results } = (await response.json()) as { results: MutationResult[] };
-    drafts.forEach(({ patient, record }, index) => {
-      const result = results[index];
-      if (result?.reason === 'purged' || result?.purgedRecords?.includes(record)) {
-        this.eraseDraft(patient, record);
-      }
+    const purged = drafts.filter(({ patient, record, replacedKey }, index) => {
+      const { reason = '', purgedRecords = [] } = results[index] ?? {};
+      const current = this.findDraft(patient);
+      return (
+        current &&
+        current.record === record &&
+        current.replacedKey === replacedKey &&
+        (['purged', 'write_purged'].includes(reason) || purgedRecords.includes(record ?? ''))
+      );
     });
+    purged.forEach(({ patient }) => this.eraseDraft(patient));
+    return purged;
   }
 }

@@ -56,8 +56,7 @@ function getInputId({ config }: Tablet): string {
 }
 
 function createEmptyDraft(patient: string): Draft {
-  const record = `visit-${crypto.randomUUID()}`;
-  return { patient, record, text: '', isModified: false };
+  return { patient, text: '', isModified: false };
 }
 
 function cancelDraft(drafts: Drafts, { patient, record, text, isModified }: Draft): void {

@@ -28,19 +28,29 @@ const NOTICE_EXPLANATIONS: Record<Notice['reason'], string> = {
   tombstone_horizon_passed: 'no longer retains the changes after the cursor.',
 };
 
+/** Puts an entry at the start of `log`. */
+export function addLogEntry(
+  log: StoredValue<readonly LogEntry[]>,
+  severity: Severity,
+  label: string,
+  text: string,
+  reason = '',
+  detail = '',
+): void {
+  const entries = log.getValue();
+  const entry = { id: (entries[0]?.id ?? 0) + 1, severity, label, text, reason, detail };
+  // A failure that is retried must not displace the other entries.
+  if (label !== 'Error' || entries[0]?.label !== label) {
+    log.setValue([entry, ...entries].slice(0, MAX_ENTRY_COUNT));
+  }
+}
+
 /**
  * Explains each event of `client` in `log`, newest first. Entries name patients by ID only, so the
  * log keeps nothing of a removed patient's data.
  */
 export function attachSyncLog(client: SyncClient, log: StoredValue<readonly LogEntry[]>): void {
-  const addEntry = (severity: Severity, label: string, text: string, reason = '', detail = '') => {
-    const entries = log.getValue();
-    const entry = { id: (entries[0]?.id ?? 0) + 1, severity, label, text, reason, detail };
-    // A failure that is retried must not displace the other entries.
-    if (label !== 'Error' || entries[0]?.label !== label) {
-      log.setValue([entry, ...entries].slice(0, MAX_ENTRY_COUNT));
-    }
-  };
+  const addEntry = addLogEntry.bind(undefined, log);
   client.addListener('notice', ({ team, notice }) => {
     const text = `${describeTarget(team, notice)} ${NOTICE_EXPLANATIONS[notice.reason]}`;
     if (notice.type === 'remove') {

@@ -5,9 +5,11 @@ import { openIndexedDbStore, SyncClient } from '@epochsync/client';
 import type { AwaitingWrite, OperationInput, PatientView, QueuedMutation } from '@epochsync/client';
 import type { TabletConfig } from './config.js';
 import { Drafts } from './drafts.js';
+import type { Draft } from './drafts.js';
 import { StoredValue } from './stored-value.js';
-import { attachSyncLog } from './sync-log.js';
+import { addLogEntry, attachSyncLog } from './sync-log.js';
 import type { LogEntry } from './sync-log.js';
+import { getText } from './texts.js';
 
 const REFRESH_INTERVAL_MILLIS = 2000;
 const CALL_TIMEOUT_MILLIS = 10_000;
@@ -40,6 +42,12 @@ export class Tablet {
     for (const name of ['change', 'result', 'notice'] as const) {
       client.addListener(name, () => void this.readStore());
     }
+    client.addListener('result', ({ mutation, result }) => {
+      const draft = this.drafts.findDraft(mutation.patient);
+      if (draft?.replacedKey === mutation.key) {
+        this.updateReplacement(draft, result.reason);
+      }
+    });
     client.addListener('notice', ({ notice }) => {
       if (notice.reason === 'purged' && notice.scope !== 'team') {
         this.drafts.eraseDraft(
@@ -64,6 +72,7 @@ export class Tablet {
     });
     const tablet = new Tablet(config, client, baseUrls, storeName);
     await tablet.readStore();
+    tablet.eraseSavedDrafts();
     await tablet.setOnline(tablet.isOnline.getValue());
     new Poller(() => tablet.erasePurgedDrafts()).start(REFRESH_INTERVAL_MILLIS);
     tablet.awaitingWrites.start(REFRESH_INTERVAL_MILLIS);
@@ -87,25 +96,48 @@ export class Tablet {
     if (!draft || this.isSaving) {
       return;
     }
-    const { record, baseVersion, replacedKey, text } = draft;
-    const [user, time] = [this.config.user, new Date().toISOString()];
-    const operation: OperationInput = baseVersion
-      ? { op: 'update', record, set: { note: text, editor: user, editedAt: time } }
-      : { op: 'create', record, set: { note: text, author: user, writtenAt: time } };
-    const edit = { patient, baseVersion, operations: [operation] };
-    // A reviewer may have decided on the held write since the form opened.
-    const replaced = this.writes.find(({ key }) => key === replacedKey);
+    const savedAt = new Date().toISOString();
     this.isSaving = true;
+    this.drafts.putDraft({ ...draft, savedAt });
     await this.runAction(async () => {
       try {
-        await (replaced
-          ? this.client.replaceWrite(replaced.key, edit, this.createCallOptions())
-          : this.client.write(edit));
+        await this.queueDraft(draft, savedAt);
       } finally {
         this.isSaving = false;
       }
-      this.drafts.eraseDraft(patient, record);
+      this.drafts.eraseDraft(patient, draft.record);
     });
+  }
+
+  private async queueDraft(draft: Draft, time: string): Promise<void> {
+    const { patient, record, baseVersion, replacedKey, text } = draft;
+    const { user } = this.config;
+    // Each creation has its own record, so a draft that outlives its save cannot overwrite it.
+    const operation: OperationInput =
+      baseVersion && record
+        ? { op: 'update', record, set: { note: text, editor: user, editedAt: time } }
+        : {
+            op: 'create',
+            record: `visit-${crypto.randomUUID()}`,
+            set: { note: text, author: user, writtenAt: time },
+          };
+    const edit = { patient, baseVersion, operations: [operation] };
+    if (replacedKey === undefined) {
+      await this.client.write(edit);
+      return;
+    }
+    // A reviewer may have decided on the held write since the form opened, and purged it.
+    const options = this.createCallOptions();
+    await this.erasePurgedDrafts();
+    if (this.drafts.findDraft(patient)?.replacedKey !== replacedKey) {
+      throw new Error('The note is not saved, because a reviewer has removed the held note.');
+    }
+    if (this.writes.some(({ key }) => key === replacedKey)) {
+      await this.client.replaceWrite(replacedKey, edit, options);
+      this.logWithdrawal(patient);
+    } else {
+      await this.client.write(edit);
+    }
   }
 
   dismissWrite(key: string): Promise<void> {
@@ -117,6 +149,8 @@ export class Tablet {
 
   async withdrawWrite({ patient, key }: QueuedMutation): Promise<void> {
     await this.client.withdrawWrite(patient, key, this.createCallOptions());
+    this.logWithdrawal(patient);
+    this.drafts.eraseDrafts(({ replacedKey, isModified }) => replacedKey === key && !isModified);
     await this.readStore();
   }
 
@@ -156,8 +190,46 @@ export class Tablet {
   private async erasePurgedDrafts(): Promise<void> {
     const baseUrl = this.baseUrls[Math.floor(Math.random() * this.baseUrls.length)];
     if (baseUrl && this.isOnline.getValue()) {
-      await this.drafts.erasePurgedDrafts(baseUrl, this.config.token);
+      const drafts = await this.drafts.erasePurgedDrafts(baseUrl, this.config.token);
+      drafts.forEach(({ patient }) => this.logErasedDraft(patient));
     }
+  }
+
+  /** Follows a result with `reason` of the held write whose text `draft` has copied. */
+  private updateReplacement({ patient, isModified }: Draft, reason: string | undefined): void {
+    if (reason === 'write_purged') {
+      this.drafts.eraseDraft(patient);
+      this.logErasedDraft(patient);
+    } else if (reason === 'discarded' && !isModified) {
+      this.drafts.eraseDraft(patient);
+    } else if (reason === 'discarded') {
+      const text = `The edited copy of the discarded note stays in the form of ${patient}.`;
+      addLogEntry(this.log, 'warning', 'Draft', text);
+    }
+  }
+
+  /** Erases the drafts whose save was stored just before the page was closed. */
+  private eraseSavedDrafts(): void {
+    this.drafts.eraseDrafts(({ patient, savedAt, text }) =>
+      [
+        ...(this.views.get(patient)?.records.values() ?? []),
+        ...this.writes.map(({ operations }) => operations[0]?.set),
+      ].some(
+        (fields) =>
+          getText(fields, 'note') === text &&
+          (getText(fields, 'editedAt') || getText(fields, 'writtenAt')) === savedAt,
+      ),
+    );
+  }
+
+  private logErasedDraft(patient: string): void {
+    const text = `The draft for ${patient} is erased, because its patient, record or write was purged.`;
+    addLogEntry(this.log, 'error', 'Removed', text, 'purged');
+  }
+
+  private logWithdrawal(patient: string): void {
+    const text = `The held note for ${patient} has left the review queue. Reviewers can still read it.`;
+    addLogEntry(this.log, 'neutral', 'Withdrawn', text);
   }
 
   private async readStore(): Promise<void> {

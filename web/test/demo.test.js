@@ -69,11 +69,7 @@ async function purgePatient(patient) {
 
 /** Returns the fields that the server stores for the note that contains `text`. */
 async function readNoteFields(patient, text) {
-  const { baseUrls, adminToken } = await (await fetch(`${demo.urls[0]}config.json`)).json();
-  const response = await fetch(`${baseUrls[0]}/v1/admin/patients/${patient}`, {
-    headers: { Authorization: `Bearer ${adminToken}` },
-  });
-  const { records } = await response.json();
+  const { records } = await sendAdminRequest(`patients/${patient}`);
   return records.find(({ fields }) => fields.note?.includes(text)).fields;
 }
 
@@ -290,6 +286,7 @@ it('withdraws a held write on the tablet, but not while it is offline', async ()
 
   await administrator.getByText('No write is held.').waitFor();
   await waitForErasure(/Glucose 410|Awaiting review/);
+  await waitForLogEntry(south, /Withdrawn The held note for p-103/);
   assert.equal((await readNoteFields('p-103', 'Glucose')).note, 'Glucose 140');
 });
 
@@ -321,6 +318,72 @@ it('holds a replacement if the note changed again after its form opened', async 
   await waitForTexts(south.getByLabel('Held and rejected').locator('li > .text'), ['Glucose 166']);
   assert.equal((await readNoteFields('p-103', 'Glucose')).note, 'Glucose 170');
 });
+
+async function sendAdminRequest(path, body) {
+  const { baseUrls, adminToken } = await (await fetch(`${demo.urls[0]}config.json`)).json();
+  const response = await fetch(`${baseUrls[0]}/v1/admin/${path}`, {
+    method: body ? 'POST' : 'GET',
+    headers: { Authorization: `Bearer ${adminToken}`, 'Content-Type': 'application/json' },
+    body: JSON.stringify(body),
+  });
+  assert.equal(response.status, 200);
+  return response.json();
+}
+
+/** Discards the only held write of `patient`, and returns its key. */
+async function discardHeldWrite(patient) {
+  const [{ key }] = (await sendAdminRequest(`held?patient=${patient}`)).held;
+  await sendAdminRequest(`patients/${patient}/held/${key}/discard`, {});
+  return key;
+}
+
+it('erases the unchanged copy of a held note from its form when the note is discarded', async () => {
+  await getButton(south, 'Replace').click();
+
+  await discardHeldWrite('p-103');
+
+  await waitForErasure('Glucose 166');
+});
+
+it('erases the edited copy of a held note when the note is discarded and purged', async () => {
+  await createConflict('Glucose 180', 'Glucose 185');
+  await getButton(south, 'Replace').click();
+  await south.getByRole('textbox').fill('Glucose 185, edited');
+  const key = await discardHeldWrite('p-103');
+  await waitForTexts(south.locator('.write'), []);
+  assert.equal(await south.getByRole('textbox').inputValue(), 'Glucose 185, edited');
+
+  await sendAdminRequest('purges', { scope: 'write', patient: 'p-103', key });
+
+  await waitForErasure('Glucose 185');
+  await waitForLogEntry(south, /Removed The draft for p-103 is erased/);
+});
+
+for (const [moment, isFrozenFirst] of [
+  ['during', false],
+  ['before', true],
+]) {
+  it(`keeps a saved note if localStorage has lost its writes from ${moment} the save`, async () => {
+    const [first, second] = [`First, ${moment}`, `Second, ${moment}`];
+    await setOnline(north, false);
+    await north.getByRole('textbox').fill(first);
+    await north.locator('form').evaluate((form, isFrozenFirst) => {
+      const freezeStorage = () => (Storage.prototype.setItem = () => {});
+      const steps = [() => form.requestSubmit(), freezeStorage];
+      (isFrozenFirst ? steps.reverse() : steps).forEach((runStep) => runStep());
+    }, isFrozenFirst);
+    await north.getByLabel('Notes').getByText(first).waitFor();
+
+    await page.reload();
+
+    await north.getByLabel('Notes').getByText(first).waitFor();
+    assert.equal(await north.getByRole('textbox').inputValue(), isFrozenFirst ? first : '');
+    await saveNote(north, second);
+    await setOnline(north, true);
+    await south.getByLabel('Notes').getByText(second).waitFor();
+    assert.equal(await south.getByLabel('Notes').getByText(first).count(), 1);
+  });
+}
 
 it('saves a long paste whole, and keeps one that is too long as a draft', async () => {
   await writeNote(south, 'p-101', `${'Long paste. '.repeat(500)}The end.`);
@@ -369,6 +432,7 @@ it('erases the draft for a patient that is purged after the tablet has lost it',
   await purgePatient('p-105');
 
   await waitForErasure(/Elsa|Draft of a lost patient/);
+  await waitForLogEntry(south, /Removed The draft for p-105 is erased.* purged/);
 });
 
 it('fits a phone, with a form of nearly its full width', async () => {
