@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -55,6 +56,39 @@ class LateNoteTest {
         .extracting(
             event -> event.get("actor").asText() + event.get("key").asText() + event.get("records"))
         .containsExactly(nurse + "a[\"visit\"]");
+  }
+
+  @Test
+  void notesOfTwoTeamsInOnePushAreAppliedAndAuditedForTheirTeams() throws Exception {
+    String otherTeam = new TestPatient(node).id;
+    node.callAsAdmin("PUT /v1/admin/teams/" + otherTeam + "/members/" + nurse, "");
+    node.callAsAdmin("PUT /v1/admin/teams/" + otherTeam + "/late-notes", "");
+    patient.callAsAdmin("PUT", "/teams", "{'teams':['" + otherTeam + "']}");
+    String token = node.createDeviceToken(nurse, "tablet");
+    String otherCursor =
+        node.callSuccessfully("POST /v1/teams/" + otherTeam + "/pull", "", token)
+            .get("cursor")
+            .asText();
+    patient.callAsAdmin("PUT", "/teams", "{'teams':[]}");
+    List<String> notes =
+        IntStream.range(0, 3)
+            .mapToObj(
+                index ->
+                    patient.formatMutation(
+                        "k" + index,
+                        "'baseVersion':0,'after':[],'history':" + index % 2 + ",",
+                        "{'op':'create','record':'visit-" + index + "'}"))
+            .toList();
+    String body =
+        "{'histories':[{'team':'%s','cursor':'%s'},{'team':'%s','cursor':'%s'}],'mutations':%s}"
+            .formatted(patient.id, cursor, otherTeam, otherCursor, notes);
+
+    assertThat(node.callSuccessfully("POST /v1/push", body, token).findValuesAsText("status"))
+        .containsExactly("applied", "applied", "applied");
+    assertThat(node.callAsAdmin("GET /v1/admin/audit?patient=" + patient.id, "").get("events"))
+        .filteredOn(event -> event.get("action").asText().equals("late_note_accepted"))
+        .extracting(event -> event.at("/teams/0").asText())
+        .containsExactly(patient.id, otherTeam, patient.id);
   }
 
   @Test

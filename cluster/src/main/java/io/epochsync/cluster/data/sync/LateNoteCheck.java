@@ -7,6 +7,7 @@ import io.epochsync.cluster.data.replica.PartitionReplica;
 import io.epochsync.cluster.data.routing.PartitionCall;
 import io.epochsync.cluster.data.routing.PartitionRouter;
 import io.epochsync.consensus.runtime.EventLoop;
+import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.command.Authority;
 import io.epochsync.core.cursor.Cursor;
 import io.epochsync.core.cursor.CursorCodec;
@@ -21,7 +22,9 @@ import io.epochsync.core.team.Team;
 import io.epochsync.protocol.Mutation;
 import io.epochsync.protocol.MutationResult.Reason;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -61,11 +64,12 @@ public final class LateNoteCheck {
   private LateNoteCheck() {}
 
   /**
-   * Returns the route that replaces {@code route}, or null if no mutation can be a late note.
+   * Returns by key the routes that replace {@code route} for the late notes, or null if no mutation
+   * can be one. The notes of one team share a route.
    *
    * @param mutations supplies the undecided mutations of the patient
    */
-  static @Nullable CompletableFuture<WriteRoute> checkRoute(
+  static @Nullable CompletableFuture<Map<String, WriteRoute.ToTeam>> checkRoute(
       CursorCodec cursors,
       PartitionRouter router,
       Author author,
@@ -76,28 +80,34 @@ public final class LateNoteCheck {
         || denied.reason() != Reason.ACCESS_REVOKED) {
       return null;
     }
+    List<Query> queries = new ArrayList<>(0);
     for (TeamRef team : user.teams()) {
       PartitionReplica leader = router.findLocalLeader(team.partition());
       List<Mutation> queued =
           leader == null || acceptsLateNotes(leader.getState(), team) ? mutations.get() : List.of();
       List<Note> notes = listNotes(cursors, author, team, queued);
       if (!notes.isEmpty()) {
-        return router
-            .callLeader(
-                team.partition(),
-                CHECK,
-                new Query(team, queued.getFirst().patient(), author, notes))
-            .thenApply(
-                answer ->
-                    answer.keys.isEmpty()
-                        ? route
-                        : new WriteRoute.ToTeam(
-                            home,
-                            new Authority.LateNotes(
-                                team.name(), denied.assignmentEpoch(), answer.keys)));
+        queries.add(new Query(team, queued.getFirst().patient(), author, notes));
       }
     }
-    return null;
+    if (queries.isEmpty()) {
+      return null;
+    }
+    return Futures.callAll(
+            queries, query -> router.callLeader(query.team.partition(), CHECK, query))
+        .thenApply(
+            answers -> {
+              Map<String, WriteRoute.ToTeam> routesByKey = new HashMap<>();
+              for (int index = 0; index < answers.size(); index++) {
+                List<String> keys = answers.get(index).keys;
+                String team = queries.get(index).team.name();
+                var teamRoute =
+                    new WriteRoute.ToTeam(
+                        home, new Authority.LateNotes(team, denied.assignmentEpoch(), keys));
+                keys.forEach(key -> routesByKey.put(key, teamRoute));
+              }
+              return routesByKey;
+            });
   }
 
   private static List<Note> listNotes(

@@ -36,6 +36,9 @@ final class PatientQueue {
   private int headIndex;
   private int sentCount;
 
+  /** By key. A command has one authority, so it ends before a late note of another team. */
+  private Map<String, WriteRoute.ToTeam> lateNoteRoutes = Map.of();
+
   /** Whether a rejection became {@code retry}, which all later mutations must get too. */
   private boolean needsRetry;
 
@@ -75,6 +78,9 @@ final class PatientQueue {
   boolean addToCommand(List<Mutation> command, WriteCost cost) {
     sentCount = 0;
     for (int index = headIndex; index >= 0; index = plan.nextIndexes[index]) {
+      if (sentCount > 0 && !Objects.equals(findRoute(index), route)) {
+        return false;
+      }
       command.add(addAppliedVersions(plan.mutations.get(index)));
       sentCount++;
       plan.addCost(index, cost);
@@ -106,6 +112,7 @@ final class PatientQueue {
     if (retryReason != null) {
       refuseRemaining(retryReason);
     }
+    route = route == null || isFinished() ? route : findRoute(headIndex);
     for (int index = firstIndex; index < headIndex; index = plan.nextIndexes[index]) {
       if (results[index].status() == MutationResult.Status.APPLIED) {
         appliedVersions = Objects.requireNonNullElseGet(appliedVersions, HashMap::new);
@@ -115,10 +122,25 @@ final class PatientQueue {
   }
 
   void followRoute(WriteRoute newRoute) {
+    followRoute(newRoute, Map.of());
+  }
+
+  void followRoute(WriteRoute newRoute, Map<String, WriteRoute.ToTeam> newLateNoteRoutes) {
+    lateNoteRoutes = newLateNoteRoutes;
     switch (newRoute) {
-      case WriteRoute.ToTeam toTeam -> route = toTeam;
+      case WriteRoute.ToTeam toTeam -> {
+        route = toTeam;
+        route = findRoute(headIndex);
+      }
       case WriteRoute.Rejected rejected -> refuseRemaining(rejected.reason());
     }
+  }
+
+  /** Any of the routes holds a mutation that is no late note, so that keeps the current one. */
+  private WriteRoute.@Nullable ToTeam findRoute(int index) {
+    return lateNoteRoutes.isEmpty()
+        ? route
+        : lateNoteRoutes.getOrDefault(plan.mutations.get(index).key(), route);
   }
 
   void refuseRemaining(MutationResult.Reason reason) {

@@ -207,7 +207,7 @@ final class PushRerouter {
   /** Returns false if the queue continues by itself, after asking a team about late notes. */
   private boolean followCheckedRoute(
       PushJob job, PatientQueue queue, WriteRoute route, UserEntry user) {
-    CompletableFuture<WriteRoute> check =
+    CompletableFuture<Map<String, WriteRoute.ToTeam>> check =
         LateNoteCheck.checkRoute(cursors, router, job.author, user, route, queue::listMutations);
     if (check == null) {
       queue.followRoute(route);
@@ -217,8 +217,8 @@ final class PushRerouter {
     job.continueWith(
         queues,
         check,
-        checked -> {
-          queue.followRoute(checked);
+        lateNoteRoutes -> {
+          queue.followRoute(route, lateNoteRoutes);
           job.dispatch(queues);
         });
     return false;
