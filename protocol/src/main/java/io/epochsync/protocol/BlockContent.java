@@ -44,13 +44,17 @@ final class BlockContent {
     values.clear();
   }
 
-  /** Returns a lower bound of the heap bytes that the arrays retain. */
-  long estimateBytes() {
-    long elementCount =
-        values.words.ids.values.length + 2L * tags.values.length + 2L * headers.values.length;
-    return Integer.BYTES * elementCount
-        + values.digits.getArray().length
-        + values.words.table.bytes.getArray().length;
+  /** Returns the heap bytes of the arrays. */
+  long countRetainedBytes() {
+    return 3L * Long.BYTES * offsets.length
+        + patients.countRetainedBytes()
+        + users.countRetainedBytes()
+        + operationCounts.countRetainedBytes()
+        + headers.countRetainedBytes()
+        + records.countRetainedBytes()
+        + tags.countRetainedBytes()
+        + fields.countRetainedBytes()
+        + values.countRetainedBytes();
   }
 
   void addChange(Event.Change change) {

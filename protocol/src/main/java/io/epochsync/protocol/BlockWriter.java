@@ -9,12 +9,14 @@ final class BlockWriter {
       ThreadLocal.withInitial(BlockWriter::new);
   private static final ScratchArray SOURCE_COLUMNS = new ScratchArray();
   private static final ScratchArray PAYLOAD = new ScratchArray();
-  private static final int MAX_RETAINED_BYTES = 8 << 20;
+  private static final int MAX_RETAINED_BYTES = 16 << 20;
 
   final BlockContent content = new BlockContent();
 
   private final BlockContent source = new BlockContent();
   private final ColumnWriter columns = new ColumnWriter();
+  private long chargedBytes;
+  private boolean isDropped;
 
   private BlockWriter() {}
 
@@ -103,10 +105,19 @@ final class BlockWriter {
     return payload.toByteArray();
   }
 
-  /** Makes the thread drop this writer after its current use, if its buffers have grown large. */
+  /** Makes the thread drop this writer after its current use, unless its buffers fit the budget. */
   private void releaseLargeBuffers() {
-    if (content.estimateBytes() + source.estimateBytes() + columns.getMaxRawBytes()
-        > MAX_RETAINED_BYTES) {
+    long byteCount =
+        content.countRetainedBytes() + source.countRetainedBytes() + columns.countRetainedBytes();
+    if (isDropped || byteCount == chargedBytes) {
+      return;
+    }
+    if (byteCount <= MAX_RETAINED_BYTES
+        && ScratchBudget.PROCESS.tryResize(chargedBytes, byteCount)) {
+      chargedBytes = byteCount;
+    } else {
+      ScratchBudget.PROCESS.tryResize(chargedBytes, 0);
+      isDropped = true;
       INSTANCE.remove();
     }
   }

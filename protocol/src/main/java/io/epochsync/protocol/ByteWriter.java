@@ -4,12 +4,21 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A growable buffer that writes the primitives of every binary format. Not thread-safe. */
 public final class ByteWriter {
+  /** Above this size, {@link #encodeExactly} encodes twice. */
+  private static final int MAX_SINGLE_PASS_BYTES = 8 << 20;
+
   private byte[] buffer;
   private int size;
+
+  /** Above this size, the writer only counts its bytes in {@link #discardedBytes}. */
+  private int maxRetainedBytes = Integer.MAX_VALUE;
+
+  private long discardedBytes;
 
   public ByteWriter() {
     this(64);
@@ -22,6 +31,37 @@ public final class ByteWriter {
   /** Overwrites {@code initialBuffer} from its start. */
   ByteWriter(byte[] initialBuffer) {
     buffer = initialBuffer;
+  }
+
+  /**
+   * Returns what {@code encoder} writes, without the three copies that a growing buffer needs. For
+   * a large result it runs twice, and must write the same bytes. It can read back only the last
+   * byte, and must not depend on {@link #size}.
+   */
+  public static byte[] encodeExactly(Consumer<ByteWriter> encoder) {
+    ByteWriter writer = runFirstPass(encoder);
+    if (writer.discardedBytes == 0) {
+      return writer.toByteArray();
+    }
+    writer = new ByteWriter(Math.toIntExact(writer.discardedBytes + writer.size));
+    encoder.accept(writer);
+    if (writer.size != writer.buffer.length) {
+      throw new IllegalStateException("the encoder wrote another size in its second pass");
+    }
+    return writer.buffer;
+  }
+
+  /** Returns the size of what {@code encoder} writes; see {@link #encodeExactly}. */
+  public static int measureEncoding(Consumer<ByteWriter> encoder) {
+    ByteWriter writer = runFirstPass(encoder);
+    return Math.toIntExact(writer.discardedBytes + writer.size);
+  }
+
+  private static ByteWriter runFirstPass(Consumer<ByteWriter> encoder) {
+    ByteWriter writer = new ByteWriter(4 << 10);
+    writer.maxRetainedBytes = MAX_SINGLE_PASS_BYTES;
+    encoder.accept(writer);
+    return writer;
   }
 
   public int size() {
@@ -61,7 +101,7 @@ public final class ByteWriter {
   }
 
   private ByteWriter writeLongVarint(long value) {
-    reserve(10);
+    reserve(countVarintBytes(value));
     long remaining = value;
     while ((remaining & ~0x7FL) != 0) {
       buffer[size++] = (byte) (remaining | 0x80);
@@ -69,6 +109,11 @@ public final class ByteWriter {
     }
     buffer[size++] = (byte) remaining;
     return this;
+  }
+
+  /** Returns the size of what {@link #writeVarint} writes. */
+  public static int countVarintBytes(long value) {
+    return (Long.SIZE + 6 - Long.numberOfLeadingZeros(value | 1)) / 7;
   }
 
   /** Writes {@code value} as zigzag LEB128. */
@@ -147,8 +192,19 @@ public final class ByteWriter {
   /** Returns the backing array, with room for {@code length} more bytes. */
   byte[] reserve(int length) {
     if (buffer.length - size < length) {
-      buffer = Arrays.copyOf(buffer, Math.max(buffer.length * 2, Math.addExact(size, length)));
+      makeRoom(length);
     }
     return buffer;
+  }
+
+  private void makeRoom(int length) {
+    if (size > maxRetainedBytes) {
+      discardedBytes += size - 1;
+      buffer[0] = buffer[size - 1];
+      size = 1;
+    }
+    if (buffer.length - size < length) {
+      buffer = Arrays.copyOf(buffer, Math.max(buffer.length * 2, Math.addExact(size, length)));
+    }
   }
 }

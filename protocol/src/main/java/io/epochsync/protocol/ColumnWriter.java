@@ -40,6 +40,15 @@ final class ColumnWriter {
     return byteCount;
   }
 
+  /** Returns the heap bytes of the arrays. */
+  long countRetainedBytes() {
+    long byteCount = 0;
+    for (ByteWriter column : columns) {
+      byteCount += column.getArray().length;
+    }
+    return byteCount;
+  }
+
   /** Writes the section. Each large column gets a zstd frame, and thus an entropy table. */
   void writeSection(ByteWriter output) {
     ByteWriter content = CONTENT.acquireWriter(getMaxRawBytes());

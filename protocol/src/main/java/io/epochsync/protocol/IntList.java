@@ -32,6 +32,10 @@ final class IntList {
     return values;
   }
 
+  long countRetainedBytes() {
+    return (long) Integer.BYTES * values.length;
+  }
+
   /** Returns the sum of the values in a range, each shifted right by {@code shift} bits. */
   long sumRange(int start, int end, int shift) {
     long sum = 0;

@@ -57,6 +57,18 @@ final class SymbolSequence {
     ids.add(table.internSymbol(source, start, length));
   }
 
+  /** Returns the heap bytes of the arrays. */
+  long countRetainedBytes() {
+    return table.countRetainedBytes()
+        + ids.countRetainedBytes()
+        + importedIds.countRetainedBytes()
+        + uses.countRetainedBytes()
+        + usedIds.countRetainedBytes()
+        + firstUseBits.countRetainedBytes()
+        + descriptors.countRetainedBytes()
+        + references.countRetainedBytes();
+  }
+
   /** Prepares {@link #addRange} for ranges of {@code source}. */
   void importSymbols(SymbolSequence source) {
     hasSourceIds = table.getIdLimit() == 1;

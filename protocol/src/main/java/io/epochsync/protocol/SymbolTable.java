@@ -6,12 +6,20 @@ import java.nio.charset.StandardCharsets;
 import java.security.SecureRandom;
 import java.util.Arrays;
 
-/** Distinct byte strings with consecutive IDs from 1. The ID 0 is reserved. Not thread-safe. */
+/**
+ * Byte strings with consecutive IDs from 1. The ID 0 is reserved. They are distinct below {@link
+ * #MAX_HASHED_ID_LIMIT}; later ones are not looked up, and can repeat. Not thread-safe.
+ */
 final class SymbolTable {
   /** Random, so that a user cannot choose symbols that collide. No output depends on it. */
   private static final long HASH_MULTIPLIER = new SecureRandom().nextLong() | 1;
 
   private static final int MIN_SLOT_COUNT = 64;
+  private static final int MAX_SLOT_COUNT = 1 << 20;
+
+  /** Bounds the hash table, which takes up to 128 bytes for each symbol. */
+  static final int MAX_HASHED_ID_LIMIT = MAX_SLOT_COUNT / 4 - 1;
+
   private static final int KEY_BYTES = 2 * Long.BYTES;
 
   private static final ByteBuffer EMPTY_VIEW = ByteBuffer.allocate(0);
@@ -67,12 +75,13 @@ final class SymbolTable {
   /** Returns the ID of a symbol, which is added if it is new. */
   int internSymbol(byte[] source, int start, int length) {
     int idLimit = getIdLimit();
-    if (hashedIdLimit < idLimit || 4 * idLimit >= slots.size) {
-      rebuildSlots();
+    int keyId = Math.min(idLimit, MAX_HASHED_ID_LIMIT);
+    if (hashedIdLimit < keyId || 4 * keyId >= slots.size) {
+      rebuildSlots(keyId);
     }
-    storeKey(idLimit, source, start, length);
-    long low = keys[2 * idLimit];
-    long high = keys[2 * idLimit + 1];
+    storeKey(keyId, source, start, length);
+    long low = keys[2 * keyId];
+    long high = keys[2 * keyId + 1];
     int[] ids = slots.values;
     int slot = selectFirstSlot(low, high);
     for (int id = ids[slot]; id != 0; id = ids[slot]) {
@@ -84,8 +93,10 @@ final class SymbolTable {
       slot = (slot + 1) & (slots.size - 1);
     }
     starts.add(bytes.writeRaw(source, start, length).size());
-    ids[slot] = idLimit;
-    return hashedIdLimit++;
+    if (idLimit < MAX_HASHED_ID_LIMIT) {
+      ids[slot] = hashedIdLimit++;
+    }
+    return idLimit;
   }
 
   /** Adds the symbols of {@code source} to this empty table, with the same IDs. */
@@ -103,9 +114,18 @@ final class SymbolTable {
     }
   }
 
-  private void rebuildSlots() {
-    int idLimit = getIdLimit();
-    int slotCount = Math.max(MIN_SLOT_COUNT, 16 * Integer.highestOneBit(idLimit));
+  /** Returns the heap bytes of the arrays. */
+  long countRetainedBytes() {
+    return bytes.getArray().length
+        + starts.countRetainedBytes()
+        + slots.countRetainedBytes()
+        + (long) Long.BYTES * keys.length;
+  }
+
+  /** Hashes the IDs below {@code idLimit}. */
+  private void rebuildSlots(int idLimit) {
+    int slotCount =
+        Math.max(MIN_SLOT_COUNT, Math.min(MAX_SLOT_COUNT, 16 * Integer.highestOneBit(idLimit)));
     slots.fillZeros(slotCount);
     if (keys.length < slotCount / 2) {
       keys = Arrays.copyOf(keys, slotCount / 2);

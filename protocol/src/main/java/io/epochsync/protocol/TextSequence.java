@@ -8,13 +8,15 @@ import java.nio.ByteOrder;
  *
  * <p>A value is its words, with a space before each further word that does not start with
  * punctuation. A word has {@code 0} in place of each digit, so that all numbers or times of one
- * shape are one word.
+ * shape are one word. Each word needs more memory than its text, so a block with very many takes
+ * the rest of each value as one word.
  */
 final class TextSequence {
   private static final byte DIGIT_PLACEHOLDER = '0';
   private static final long LOW_BITS = 0x0101010101010101L;
   private static final long HIGH_BITS = LOW_BITS << 7;
   private static final int PADDING_BYTES = 3 * Long.BYTES;
+  private static final int MAX_SPLIT_WORD_COUNT = 1_000_000;
 
   final SymbolSequence words = new SymbolSequence();
   final ByteWriter digits = new ByteWriter();
@@ -35,7 +37,7 @@ final class TextSequence {
     byte[] masked = maskDigits(source, start, length);
     int previousSize = words.ids.size;
     for (int wordStart = 0; wordStart <= length; ) {
-      int end = findSpace(wordStart);
+      int end = isFull() ? length : findSpace(wordStart);
       if (wordStart > 0 && isPunctuation(masked[wordStart])) {
         // An empty word keeps the space.
         words.addSymbol(masked, wordStart, 0);
@@ -112,6 +114,19 @@ final class TextSequence {
       }
     }
     SymbolSequence.requireEqual("digits", digits.size(), countDigits(0, words.ids.size));
+  }
+
+  /** Returns the heap bytes of the arrays. */
+  long countRetainedBytes() {
+    return words.countRetainedBytes()
+        + digits.getArray().length
+        + digitCounts.countRetainedBytes()
+        + maskedValue.capacity();
+  }
+
+  private boolean isFull() {
+    return words.ids.size >= MAX_SPLIT_WORD_COUNT
+        || words.table.getIdLimit() >= SymbolTable.MAX_HASHED_ID_LIMIT;
   }
 
   /** Moves the digits of a value to {@link #digits}, and the rest to {@link #maskedValue}. */

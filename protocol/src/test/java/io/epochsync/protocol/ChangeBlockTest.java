@@ -53,6 +53,46 @@ final class ChangeBlockTest {
   }
 
   @Test
+  void millionsOfWordsNeedBoundedMemory() {
+    StringBuilder distinctWords = new StringBuilder();
+    for (int index = 0; index < 1_100_000; index++) {
+      distinctWords.append(formatLetters(index)).append(index % 7 == 0 ? ", 12 ." : " ");
+    }
+    for (String text : List.of(distinctWords.toString(), "a ".repeat(4_200_000))) {
+      assertEncodedWithin(createNote(text), 56 << 20);
+    }
+  }
+
+  @Test
+  void manyDistinctNamesNeedBoundedMemory() {
+    assertEncodedWithin(
+        Operations.encode(
+            IntStream.range(0, 310_000)
+                .mapToObj(index -> Operation.delete(formatLetters(index % 300_000)))
+                .toList()),
+        24 << 20);
+  }
+
+  private static void assertEncodedWithin(Operations operations, long maxBytes) {
+    List<Event.Change> changes = List.of(createChange(0, "r").withOperations(operations));
+    BlockContent content = new BlockContent();
+    content.addChange(changes.get(0));
+    assertThat(content.countRetainedBytes()).isLessThan(maxBytes);
+    byte[] block = ChangeBlock.encode(changes);
+    byte[] merged = ChangeBlock.merge(List.of(block), 0, 1, new EmptyFilter());
+    assertThat(ChangeBlock.decode(merged, 0).equals(changes)).isTrue();
+  }
+
+  /** Returns a word without digits that is unique to {@code number}. */
+  private static String formatLetters(int number) {
+    StringBuilder word = new StringBuilder();
+    for (int rest = number; rest > 0 || word.length() == 0; rest /= 26) {
+      word.append((char) ('a' + rest % 26));
+    }
+    return word.toString();
+  }
+
+  @Test
   void refusesNamesAndWordsThatExpandPastTheFrameLimit() {
     String text = "r".repeat(1 << 20);
     for (Operations operations : List.of(Operations.of(Operation.delete(text)), createNote(text))) {

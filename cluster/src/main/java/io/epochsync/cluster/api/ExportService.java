@@ -6,6 +6,7 @@ import io.epochsync.core.recovery.ExportCursor;
 import io.epochsync.core.recovery.ExportPage;
 import io.epochsync.core.recovery.RestoreBatch;
 import io.epochsync.protocol.ApiException;
+import io.epochsync.protocol.ByteWriter;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -15,7 +16,10 @@ import java.util.concurrent.CompletableFuture;
  */
 public interface ExportService {
   PageEncoder BINARY_ENCODER =
-      (page, _) -> new GatedResponse.Document(ExportPage.MEDIA_TYPE, ExportPage.CODEC.encode(page));
+      (page, _) ->
+          new GatedResponse.Document(
+              ExportPage.MEDIA_TYPE,
+              ByteWriter.encodeExactly(writer -> ExportPage.CODEC.write(page, writer)));
 
   /** The first cursor of a stream, and the base URLs of the nodes that serve it. */
   record StreamStart(String cursor, List<String> replicas) {}

@@ -1,7 +1,6 @@
 package io.epochsync.core.message;
 
 import io.epochsync.protocol.ByteWriter;
-import io.epochsync.protocol.Limits;
 import io.epochsync.protocol.ScratchArray;
 import java.util.Arrays;
 
@@ -12,6 +11,7 @@ import java.util.Arrays;
  */
 public final class MessageEncoder {
   private static final ScratchArray ENCODING = new ScratchArray();
+  private static final int MIN_SCRATCH_BYTES = 32 << 10;
   private static final byte[] NO_TAIL = {};
 
   /** Exceeds the size of a message's tag and team name. */
@@ -22,7 +22,7 @@ public final class MessageEncoder {
   private byte[] lastTail = NO_TAIL;
 
   public EncodedMessage encodeMessage(Message message) {
-    ByteWriter writer = ENCODING.acquireWriter(Limits.MAX_MUTATION_BYTES);
+    ByteWriter writer = ENCODING.acquireWriter(MIN_SCRATCH_BYTES);
     Message.CODEC.write(message, writer);
     int length = writer.size();
     if (length < MIN_BYTES_TO_SHARE) {
