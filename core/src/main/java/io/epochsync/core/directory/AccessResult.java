@@ -8,7 +8,12 @@ import java.util.List;
  *
  * @param teams the patient's teams after the operation. For a membership, its team if the user is
  *     then a member, and otherwise none. For a suspension or its end, the teams that it affects.
- * @param missingRecords the records of a purge that the patient has never had
+ * @param missingRecords the records of a purge that the patient has never had. A retained result
+ *     lacks them; see {@link PurgeLedger#createResultReader}.
  */
 public record AccessResult(
-    AccessOutcome outcome, List<TeamRef> teams, List<String> missingRecords) {}
+    AccessOutcome outcome, List<TeamRef> teams, List<String> missingRecords) {
+  AccessResult withMissingRecords(List<String> records) {
+    return new AccessResult(outcome, teams, records);
+  }
+}

@@ -129,11 +129,16 @@ public final class CallLedger extends Persistent {
     return operation;
   }
 
-  /** Does nothing unless operation {@code id} is retained. */
+  /**
+   * Does nothing unless operation {@code id} is retained. An entry is loaded whole, so it keeps no
+   * record IDs of its thousands of results.
+   */
   void recordResult(DirectoryEntry entry, long id, AccessResult result) {
     Operation known = findOperation(entry, id);
     if (known != null) {
-      saveOperation(entry, new Operation(id, known.retainedUntilMillis, result));
+      saveOperation(
+          entry,
+          new Operation(id, known.retainedUntilMillis, result.withMissingRecords(List.of())));
     }
   }
 

@@ -121,7 +121,29 @@ final class DirectoryEntry extends PagedValue<DirectoryEntry.Row> {
         + 24L * recentRequestIds.size()
         + 100L * teamCount
         + (legalHold == null ? 0 : 400)
-        + 120L * operations.size();
+        + 120L * operations.size()
+        + estimateListBytes();
+  }
+
+  /** Queued requests have record IDs or an image, and the results of 0.3.0 have record IDs. */
+  private long estimateListBytes() {
+    long byteCount = 0;
+    for (AccessRequest request : queue) {
+      if (request.operation() instanceof AccessOperation.PurgePatient purge) {
+        byteCount += estimateIdBytes(purge.records());
+      } else if (request.operation() instanceof AccessOperation.CreatePatient creation) {
+        byteCount += creation.image().length;
+      }
+    }
+    for (CallLedger.Operation operation : operations) {
+      AccessResult result = operation.result();
+      byteCount += result == null ? 0 : estimateIdBytes(result.missingRecords());
+    }
+    return byteCount;
+  }
+
+  private static long estimateIdBytes(List<String> ids) {
+    return ids.isEmpty() ? 0 : ids.size() * (48L + ids.getFirst().length());
   }
 
   static Table getTable(Target.Kind kind) {

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -95,6 +96,19 @@ public final class PurgeLedger {
                         ? unstored.get(id).apply(source)
                         : readPurge(source, id))
             .filter(Objects::nonNull);
+  }
+
+  /**
+   * Returns work for any thread that adds the missing records to the retained {@code result} of a
+   * purge. The work returns empty if the store lacks the purge.
+   */
+  public Function<Store, Optional<AccessResult>> createResultReader(AccessResult result) {
+    return createReader(List.of(requireNonNull(result.outcome().purge())))
+        .andThen(
+            purges ->
+                purges
+                    .findFirst()
+                    .map(purge -> result.withMissingRecords(purge.listMissingRecords())));
   }
 
   /** Moves those of the first {@code count} purges that are not erased to {@code stage}. */

@@ -166,7 +166,13 @@ final class AdminCallTest {
     AccessResult result =
         runCall(PATIENT, new AccessOperation.PurgePatient("purge" + lastId, records, null));
     assertThat(result.outcome().status()).isEqualTo(status);
-    assertThat(result.missingRecords()).isEqualTo(missingRecords);
+    assertThat(result.missingRecords()).as("the retained record IDs").isEmpty();
+    assertThat(
+            getDirectory(PATIENT)
+                .getPurgeLedger()
+                .createResultReader(result)
+                .apply(getReplica(PATIENT).getStore()))
+        .contains(result.withMissingRecords(missingRecords));
   }
 
   private AccessResult runCall(Target target, AccessOperation operation) {

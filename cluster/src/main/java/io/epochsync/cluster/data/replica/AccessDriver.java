@@ -48,6 +48,7 @@ public final class AccessDriver {
   private final FenceTracker fences;
   private final AdmissionQueue purges;
   private final Directory directory;
+  private final StoreJobs store;
   private final CommandQueue commands;
   private final Map<Long, Waiter> waiters = new LinkedHashMap<>();
   private boolean isClosed;
@@ -63,12 +64,14 @@ public final class AccessDriver {
       FenceTracker fences,
       AdmissionQueue purges,
       Directory directory,
+      StoreJobs store,
       CommandQueue commands) {
     this.loop = loop;
     this.config = config;
     this.fences = fences;
     this.purges = purges;
     this.directory = directory;
+    this.store = store;
     this.commands = commands;
   }
 
@@ -98,7 +101,23 @@ public final class AccessDriver {
                         + " outlasted the retention of its result");
               }
               return result;
-            });
+            })
+        .thenCompose(result -> addMissingRecords(submit.request().operation(), result));
+  }
+
+  private CompletableFuture<AccessResult> addMissingRecords(
+      AccessOperation operation, AccessResult result) {
+    if (!(operation instanceof AccessOperation.PurgePatient purge)
+        || purge.records().isEmpty()
+        || !purge.purge().equals(result.outcome().purge())) {
+      return CompletableFuture.completedFuture(result);
+    }
+    return store
+        .runJob(EventLoop.Priority.URGENT, directory.getPurgeLedger().createResultReader(result))
+        .thenApply(
+            whole ->
+                whole.orElseThrow(
+                    () -> new UnavailableException("the replica lacks purge " + purge.purge())));
   }
 
   /** Commits {@code command}, which is or contains {@code submit}, and awaits the operation. */

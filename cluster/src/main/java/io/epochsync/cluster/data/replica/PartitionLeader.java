@@ -97,7 +97,14 @@ public final class PartitionLeader {
             ? new SweepCoordinator(loop, rpc, view, router)
             : null;
     access =
-        new AccessDriver(loop, config, fences, purges, replica.getState().getDirectory(), commands);
+        new AccessDriver(
+            loop,
+            config,
+            fences,
+            purges,
+            replica.getState().getDirectory(),
+            replica.store,
+            commands);
     replica.getState().getOutboxes().forEach(shipper::scheduleDelivery);
     replica.getState().getOutgoingHandoffs().listHandoffs().forEach(handoffs::scheduleHandoff);
     replica.getState().getDirectory().listPendingFences().forEach(access::scheduleFence);
