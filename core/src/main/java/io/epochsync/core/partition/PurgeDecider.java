@@ -69,7 +69,7 @@ public final class PurgeDecider {
     PatientImage image = home.getDecidedImage();
     List<String> newIds =
         purgedIds.stream().filter(id -> !home.getPurgedRecords().contains(id)).toList();
-    image.loadRecords(newIds);
+    image.loadStatuses(newIds);
     PurgeFindings findings = inspectRecords(image, newIds, partition.config.hashes());
     Set<String> idSet = new HashSet<>(newIds);
     List<HeldWrite> remaining =

@@ -21,6 +21,7 @@ public record WriteStatus(@Nullable MutationResult result, List<String> purgedRe
   public static WriteStatus read(
       PatientImage image, long keyHorizonMillis, String key, List<String> records) {
     KeyOutcome outcome = image.findOutcome(key, keyHorizonMillis);
+    image.loadStatuses(records);
     return new WriteStatus(
         outcome == null ? null : outcome.toResult(Operations.EMPTY),
         records.stream()

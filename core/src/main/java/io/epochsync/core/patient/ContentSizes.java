@@ -16,6 +16,11 @@ public record ContentSizes(int recordPageBytes) {
     return recordPageBytes / 2;
   }
 
+  /** Returns the memory of an image's record pages above which lookups load only excerpts. */
+  long getMaxLoadedPageBytes() {
+    return 32L * recordPageBytes;
+  }
+
   /** Returns the size up to which a journal is not folded. */
   int getMinFoldBytes() {
     return recordPageBytes / 8;

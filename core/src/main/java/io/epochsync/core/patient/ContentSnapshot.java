@@ -6,7 +6,6 @@ import io.epochsync.core.store.MissingRowException;
 import io.epochsync.core.store.RowBatch;
 import io.epochsync.core.store.Store;
 import io.epochsync.protocol.ByteReader;
-import io.epochsync.protocol.ByteWriter;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -137,7 +136,9 @@ public record ContentSnapshot(
 
   void writeUnstoredImage(BiConsumer<byte[], byte[]> sink) {
     if (unstoredImage != null) {
-      sink.accept(rows.createKey(IMAGE_POSITION), encodeImageRow(0, unstoredImage));
+      sink.accept(
+          rows.createKey(IMAGE_POSITION),
+          PatientImage.startRow(0, unstoredImage.length).writeRaw(unstoredImage).getArray());
     }
   }
 
@@ -164,9 +165,7 @@ public record ContentSnapshot(
     }
     PatientImage image = buildImage(store, stored, PatientImage.Scope.RECORDS_AND_LEDGER);
     PageChanges changes = new PageChanges(hashes, sizes, image.entryCount);
-    batch.put(
-        rows.createKey(IMAGE_POSITION),
-        encodeImageRow(image.entryCount, image.encodeForStorage(keyHorizonMillis, changes)));
+    batch.put(rows.createKey(IMAGE_POSITION), image.encodeRow(keyHorizonMillis, changes));
     changes.removedIds.forEach(id -> rows.readPage(store, id, batch::delete));
     changes.addedRows.forEach((id, row) -> batch.put(rows.createPageKey(id), row));
     return new JournalFold.Result(image.getRecords().getBytesBound(), !changes.isEmpty());
@@ -185,14 +184,13 @@ public record ContentSnapshot(
   PatientContent.Header exportImage(
       Store store, PatientImage image, long keyHorizonMillis, BiConsumer<byte[], byte[]> sink) {
     PageChanges changes = new PageChanges(hashes, sizes, image.entryCount);
-    Map<byte[], byte[]> folded = new TreeMap<>(Arrays::compareUnsigned);
-    folded.put(
-        rows.createKey(IMAGE_POSITION),
-        encodeImageRow(image.entryCount, image.encodeForStorage(keyHorizonMillis, changes)));
+    NavigableMap<byte[], byte[]> folded = new TreeMap<>(Arrays::compareUnsigned);
+    folded.put(rows.createKey(IMAGE_POSITION), image.encodeRow(keyHorizonMillis, changes));
     changes.keptIds.forEach(
         id -> folded.put(rows.createPageKey(id), rows.readPage(store, id, _ -> {})));
     changes.addedRows.forEach((id, row) -> folded.put(rows.createPageKey(id), row));
-    folded.forEach(sink);
+    changes.addedRows.clear();
+    drainRows(folded, sink);
     return new PatientContent.Header(
         contentId(), image.entryCount, 0, 0, image.getRecords().getBytesBound());
   }
@@ -200,17 +198,19 @@ public record ContentSnapshot(
   /** As {@link #exportFoldedRows}, but passes the stored rows without decoding them. */
   PatientContent.@Nullable Header exportStoredRows(
       Store store, PatientContent.Header header, BiConsumer<byte[], byte[]> sink) {
-    Map<byte[], byte[]> exported = new TreeMap<>(Arrays::compareUnsigned);
+    NavigableMap<byte[], byte[]> exported = new TreeMap<>(Arrays::compareUnsigned);
     if (unstoredImage != null) {
       writeUnstoredRows(sink);
       return header;
     }
     rows.scanAllRows(store, exported::put);
-    byte[] imageRow = exported.get(rows.createKey(IMAGE_POSITION));
-    if (imageRow == null) {
+    byte[] imageKey = rows.createKey(IMAGE_POSITION);
+    if (!exported.containsKey(imageKey)) {
       return null;
     }
-    long[] entryCount = {new ByteReader(imageRow).readVarint()};
+    long[] entryCount = {
+      new ByteReader(Objects.requireNonNull(exported.get(imageKey))).readVarint()
+    };
     if (!chains.isEmpty()) {
       exported.forEach(
           (key, value) -> {
@@ -224,7 +224,7 @@ public record ContentSnapshot(
         exported.put(rows.createKey(entryCount[0] + 1), buffered.encode());
       }
     }
-    exported.forEach(sink);
+    drainRows(exported, sink);
     return header;
   }
 
@@ -265,7 +265,7 @@ public record ContentSnapshot(
     byte[] image = stored.image;
     stored.image = new byte[0];
     return new PatientImage(
-        image, stored.imageEntryCount, scope, hashes, rows.createPageReader(store));
+        image, stored.imageEntryCount, scope, hashes, sizes, rows.createPageReader(store));
   }
 
   /** Visits the stored and buffered entries that follow the image, and drains {@code stored}. */
@@ -302,10 +302,12 @@ public record ContentSnapshot(
     sink.accept(rows.createKey(firstEntry[0]), row[0].encode());
   }
 
-  private static byte[] encodeImageRow(long entryCount, byte[] image) {
-    return new ByteWriter(image.length + 24)
-        .writeVarint(entryCount)
-        .writeBytes(image)
-        .toByteArray();
+  /** Removes each row before {@code sink} gets it, because the sink can copy it. */
+  private static void drainRows(
+      NavigableMap<byte[], byte[]> rows, BiConsumer<byte[], byte[]> sink) {
+    while (!rows.isEmpty()) {
+      Map.Entry<byte[], byte[]> row = rows.pollFirstEntry();
+      sink.accept(row.getKey(), row.getValue());
+    }
   }
 }

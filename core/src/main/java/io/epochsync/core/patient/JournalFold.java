@@ -22,8 +22,11 @@ import org.jspecify.annotations.Nullable;
 public final class JournalFold {
   private static final RecordCodec<Row> ROW_CODEC = RecordCodec.of(Row.class);
 
-  /** The partitions of a process share its heap, so their pending folds run one at a time. */
-  private static final Object PENDING_FOLD_LOCK = new Object();
+  /**
+   * The partitions of a process share its heap, so their pending folds and the folds of large
+   * exports run one at a time.
+   */
+  static final Object LARGE_FOLD_LOCK = new Object();
 
   private final long keyHorizonMillis;
   private @Nullable Result result;
@@ -71,7 +74,7 @@ public final class JournalFold {
   }
 
   private void writePendingFold(Store store, ContentSnapshot snapshot) {
-    synchronized (PENDING_FOLD_LOCK) {
+    synchronized (LARGE_FOLD_LOCK) {
       RowBatch batch = new RowBatch();
       result = snapshot.foldJournal(store, keyHorizonMillis, batch);
       batch.delete(Table.PENDING_FOLD.createKey(snapshot.contentId()));

@@ -8,6 +8,7 @@ import io.epochsync.protocol.Operations;
 import io.epochsync.protocol.ScratchArray;
 import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -71,14 +72,19 @@ public final class PatientImage {
    * rows}.
    */
   PatientImage(
-      byte[] bytes, long entryCount, Scope scope, Hashes hashes, ContentPage.RowReader rows) {
+      byte[] bytes,
+      long entryCount,
+      Scope scope,
+      Hashes hashes,
+      ContentSizes sizes,
+      ContentPage.RowReader rows) {
     this.entryCount = entryCount;
     foldedEntryCount = entryCount;
     this.scope = scope;
     this.hashes = hashes;
     this.rows = rows;
     pageLoader = pages -> pages.forEach(page -> page.createLoad().apply(rows).run());
-    records = new RecordSet(scope, hashes, rows);
+    records = new RecordSet(scope, hashes, sizes, rows);
     int skippedBytes = 0;
     if (LegacyImage.hasFormat(bytes)) {
       LegacyImage legacy = LegacyImage.decode(bytes);
@@ -138,11 +144,12 @@ public final class PatientImage {
   }
 
   public RecordStatus getStatus(String record) {
-    return getRecord(record).status;
+    return findRecord(record, false).status;
   }
 
   /** Returns a {@code CREATE} operation for each live record among {@code recordIds}. */
   public Operations encodeRecords(Collection<String> recordIds) {
+    loadRecords(recordIds);
     return RecordRange.encodeCreations(recordIds.stream().map(this::getRecord).toList());
   }
 
@@ -177,7 +184,7 @@ public final class PatientImage {
     if (check.findExceededLimit(records.getBytesBound()) == null) {
       return null;
     }
-    loadRecordPages(() -> records.getPages().stream().filter(RecordPage::hasChanged));
+    loadPages(() -> records.listSizeLoads());
     return check.findExceededLimit(records.getBytesBound());
   }
 
@@ -193,14 +200,16 @@ public final class PatientImage {
 
   /** As {@link #loadKeys}, for records. */
   public void loadRecords(Collection<String> recordIds) {
-    loadRecordPages(() -> recordIds.stream().map(records::findPage));
+    loadPages(() -> records.listRecordLoads(recordIds, true));
+  }
+
+  /** As {@link #loadRecords}, for {@link #getStatus} only. */
+  public void loadStatuses(Collection<String> recordIds) {
+    loadPages(() -> records.listRecordLoads(recordIds, false));
   }
 
   public RecordState getRecord(String record) {
-    if (!records.findPage(record).isLoaded()) {
-      loadRecords(List.of(record));
-    }
-    return records.getRecord(record);
+    return findRecord(record, true);
   }
 
   /** Loads what a handoff at feature level 1 reads. */
@@ -220,15 +229,26 @@ public final class PatientImage {
   }
 
   /**
-   * Returns the encoding, and adds the pages that it replaces to {@code changes}. Afterwards only
-   * the sizes of the image can be read.
+   * Returns the image row, which is {@link #entryCount} and the encoding, and adds the pages that
+   * it replaces to {@code changes}. Afterwards only the sizes of the image can be read. Held writes
+   * can make the row very large, so it is their only copy, and the image then drops them.
    */
-  byte[] encodeForStorage(long keyHorizonMillis, PageChanges changes) {
-    ByteWriter output = startEncoding(version);
-    records.foldPages(changes, output);
+  byte[] encodeRow(long keyHorizonMillis, PageChanges changes) {
+    ByteWriter head = startEncoding(version);
+    records.foldPages(changes, head);
     ledger.getKeyTable().foldKeys(keyHorizonMillis, rows, changes);
-    ledger.write(output);
-    return output.toByteArray();
+    ByteWriter row = startRow(entryCount, head.size() + ByteWriter.measureEncoding(ledger::write));
+    ledger.write(row.writeRaw(head));
+    ledger = new HomeLedger();
+    Invariants.checkEqual(row.getArray().length, row.size(), "size", "an image row");
+    return row.getArray();
+  }
+
+  /** Returns a writer with the start of an image row, and room for exactly {@code imageBytes}. */
+  static ByteWriter startRow(long entryCount, int imageBytes) {
+    int headerBytes =
+        ByteWriter.countVarintBytes(entryCount) + ByteWriter.countVarintBytes(imageBytes);
+    return new ByteWriter(headerBytes + imageBytes).writeVarint(entryCount).writeVarint(imageBytes);
   }
 
   void apply(JournalEntry entry) {
@@ -257,8 +277,13 @@ public final class PatientImage {
     decodedBytes = reloaded.decodedBytes;
   }
 
-  private void loadRecordPages(Supplier<Stream<RecordPage>> selector) {
-    loadPages(() -> selector.get().filter(page -> !page.isLoaded()).distinct().toList());
+  private RecordState findRecord(String record, boolean needsValues) {
+    RecordState state = records.findPage(record).findRecord(record, needsValues);
+    if (state != null) {
+      return state;
+    }
+    loadPages(() -> records.listRecordLoads(List.of(record), needsValues));
+    return Objects.requireNonNull(records.findPage(record).findRecord(record, needsValues));
   }
 
   private void loadPages(Supplier<List<? extends ContentPage>> unloadedPages) {

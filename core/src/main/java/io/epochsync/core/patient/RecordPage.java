@@ -3,11 +3,16 @@ package io.epochsync.core.patient;
 import io.epochsync.core.model.Hashes;
 import io.epochsync.protocol.ByteReader;
 import io.epochsync.protocol.ByteWriter;
+import io.epochsync.protocol.OperationScanner;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +29,17 @@ final class RecordPage implements ContentPage {
   private long deferredBytes;
   private @Nullable RecordRange range;
   private boolean hasChanged;
+
+  /** By record ID, the excerpts with values and those without. */
+  private final Map<String, RecordExcerpt> valueExcerpts = new HashMap<>();
+
+  private final Map<String, RecordExcerpt> statusExcerpts = new HashMap<>();
+
+  /** How many deferred entries the last load of an excerpt has measured. */
+  private int measuredEntryCount;
+
+  /** What that measurement has removed from the bound of the size. */
+  private long excessBytes;
 
   /**
    * What the image row has of a page.
@@ -97,7 +113,58 @@ final class RecordPage implements ContentPage {
 
   /** Returns the size of the live records. For a changed, unloaded page, it is an upper bound. */
   long getBytesBound() {
-    return range == null ? getHeader().byteCount + deferredBytes : range.byteCount;
+    return range == null ? getHeader().byteCount + deferredBytes - excessBytes : range.byteCount;
+  }
+
+  /** Returns whether {@link #getBytesBound} is the exact size. */
+  boolean isMeasured() {
+    return range != null || measuredEntryCount == deferredEntries.size();
+  }
+
+  /**
+   * Returns the state of {@code record}, or null if it is not in memory. Without {@code
+   * needsValues}, only its status is valid.
+   */
+  @Nullable RecordState findRecord(String record, boolean needsValues) {
+    if (range != null) {
+      RecordState state = range.records.get(record);
+      return state == null ? new RecordState(record) : state;
+    }
+    RecordExcerpt excerpt = valueExcerpts.get(record);
+    excerpt = excerpt == null && !needsValues ? statusExcerpts.get(record) : excerpt;
+    return excerpt == null ? null : excerpt.range.getOrCreateRecord(record);
+  }
+
+  /** Returns an excerpt that is not loaded yet. Each later entry must change only one record. */
+  RecordExcerpt createExcerpt(List<String> ids, boolean hasValues) {
+    return new RecordExcerpt(this, ids, hasValues, hasValues ? valueExcerpts : statusExcerpts);
+  }
+
+  /**
+   * Returns a load that measures the page, and passes what {@code selector} keeps of it to {@code
+   * installer}, after the entries that have arrived during the load.
+   */
+  Function<RowReader, Runnable> createPartialLoad(
+      UnaryOperator<RecordRange> selector, Consumer<RecordRange> installer) {
+    List<JournalEntry> entries = List.copyOf(deferredEntries);
+    long bytesBound = getHeader().byteCount + deferredBytes;
+    return rows -> {
+      RecordRange decoded = decodeRow(rows, entries);
+      long byteCount = decoded.byteCount;
+      RecordRange selected = selector.apply(decoded);
+      return () -> {
+        if (range == null) {
+          deferredEntries
+              .subList(entries.size(), deferredEntries.size())
+              .forEach(entry -> applyToRange(entry, selected));
+          installer.accept(selected);
+          if (entries.size() > measuredEntryCount) {
+            measuredEntryCount = entries.size();
+            excessBytes = bytesBound - byteCount;
+          }
+        }
+      };
+    };
   }
 
   long getLargestRecordBound() {
@@ -112,6 +179,8 @@ final class RecordPage implements ContentPage {
     if (range == null) {
       deferredEntries.add(entry);
       deferredBytes += entry.operations().getByteCount();
+      applyToExcerpt(entry, valueExcerpts);
+      applyToExcerpt(entry, statusExcerpts);
     } else {
       applyToRange(entry, range);
     }
@@ -152,6 +221,19 @@ final class RecordPage implements ContentPage {
     RecordRange decoded = RecordRange.decode(new ByteReader(rows.readRow(getHeader().id)), scope);
     entries.forEach(entry -> applyToRange(entry, decoded));
     return decoded;
+  }
+
+  private void applyToExcerpt(JournalEntry entry, Map<String, RecordExcerpt> excerpts) {
+    RecordExcerpt excerpt = excerpts.isEmpty() ? null : excerpts.get(getRecordId(entry));
+    if (excerpt != null) {
+      applyToRange(entry, excerpt.range);
+    }
+  }
+
+  /** Returns the record of an entry that purges one, or whose first operation changes it. */
+  private static String getRecordId(JournalEntry entry) {
+    OperationScanner scanner = entry.operations().scan();
+    return scanner.nextOperation() ? scanner.getRecord() : entry.key();
   }
 
   private void applyToRange(JournalEntry entry, RecordRange target) {

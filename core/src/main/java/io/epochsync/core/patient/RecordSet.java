@@ -8,7 +8,9 @@ import io.epochsync.protocol.Operations;
 import io.epochsync.protocol.RecordContent;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -25,11 +27,14 @@ public final class RecordSet {
   private final PatientImage.Scope scope;
   private final Hashes hashes;
   private final ContentPage.RowReader rows;
+  private final long maxLoadedBytes;
 
   /** Consecutive records, as {@code CREATE} operations, and the ID after which more follow. */
   public record Chunk(Operations records, @Nullable String resumeAfter) {}
 
-  RecordSet(PatientImage.Scope scope, Hashes hashes, ContentPage.RowReader rows) {
+  RecordSet(
+      PatientImage.Scope scope, Hashes hashes, ContentSizes sizes, ContentPage.RowReader rows) {
+    maxLoadedBytes = sizes.getMaxLoadedPageBytes();
     this.scope = scope;
     this.hashes = hashes;
     this.rows = rows;
@@ -136,10 +141,27 @@ public final class RecordSet {
     return Objects.requireNonNull(pages.floorEntry(record)).getValue();
   }
 
-  /** Returns the state of {@code record}, whose page must be loaded. */
-  RecordState getRecord(String record) {
-    RecordState state = findPage(record).getRange().records.get(record);
-    return state == null ? new RecordState(record) : state;
+  /**
+   * Returns what must be loaded for {@link RecordPage#findRecord} to find all {@code recordIds}.
+   */
+  List<? extends ContentPage> listRecordLoads(Collection<String> recordIds, boolean needsValues) {
+    Map<RecordPage, List<String>> idsByPage = new LinkedHashMap<>();
+    for (String record : recordIds) {
+      RecordPage page = findPage(record);
+      if (!page.isLoaded() && page.findRecord(record, needsValues) == null) {
+        idsByPage.computeIfAbsent(page, _ -> new ArrayList<>()).add(record);
+      }
+    }
+    return selectLoads(idsByPage, needsValues);
+  }
+
+  /** Returns what must be loaded for {@link #getBytesBound} to be exact. */
+  List<? extends ContentPage> listSizeLoads() {
+    Map<RecordPage, List<String>> idsByPage = new LinkedHashMap<>();
+    pages.values().stream()
+        .filter(page -> !page.isMeasured())
+        .forEach(page -> idsByPage.put(page, List.of()));
+    return selectLoads(idsByPage, false);
   }
 
   /**
@@ -198,6 +220,25 @@ public final class RecordSet {
       }
     }
     return new Chunk(RecordContent.encodeCreations(contents), null);
+  }
+
+  /** Returns the pages, or their excerpts if the loaded pages would exceed their limit. */
+  private List<? extends ContentPage> selectLoads(
+      Map<RecordPage, List<String>> idsByPage, boolean needsValues) {
+    if (idsByPage.isEmpty()
+        || pages.size() == 1
+        || pages.values().stream()
+                .filter(page -> page.isLoaded() || idsByPage.containsKey(page))
+                .mapToLong(RecordPage::estimateBytes)
+                .sum()
+            <= maxLoadedBytes) {
+      return List.copyOf(idsByPage.keySet());
+    }
+    List<RecordExcerpt> excerpts = new ArrayList<>();
+    idsByPage.forEach(
+        (page, ids) ->
+            excerpts.add(page.createExcerpt(ids.stream().distinct().toList(), needsValues)));
+    return excerpts;
   }
 
   private static List<List<RecordState>> splitRecords(

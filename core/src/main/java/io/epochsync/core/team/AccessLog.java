@@ -3,7 +3,9 @@ package io.epochsync.core.team;
 import io.epochsync.core.model.RecordCodec;
 import io.epochsync.core.store.CachedStore;
 import io.epochsync.core.store.ChangeTracker;
+import io.epochsync.core.store.Checkpoint;
 import io.epochsync.core.store.PagedMap;
+import io.epochsync.core.store.Persistent;
 import io.epochsync.core.store.RowValue;
 import io.epochsync.core.store.Store;
 import io.epochsync.core.store.Table;
@@ -18,7 +20,7 @@ import java.util.stream.Stream;
  * in memory, so an append or a recent cursor never misses. Older ones are in the pages of a {@link
  * PagedMap}. Owned by the state thread.
  */
-public final class AccessLog {
+public final class AccessLog extends Persistent {
   static final RecordCodec<Removal> CODEC = RecordCodec.of(Removal.class);
 
   final FeedRemovals feedRemovals;
@@ -31,6 +33,9 @@ public final class AccessLog {
 
   /** Every epoch after this one, up to that of the last removal, belongs to a purge. */
   private long purgeRunStartEpoch;
+
+  /** The last epoch that a checkpoint has captured as a row of the tail. */
+  private long capturedEpoch;
 
   AccessLog(String team, CachedStore store) {
     this.store = store;
@@ -47,7 +52,7 @@ public final class AccessLog {
     Table.FEED_REMOVAL.loadRows(
         store, CODEC, removal -> logs.apply(removal.team()).feedRemovals.loadRemoval(removal));
     Table.REMOVAL_TAIL.loadRows(
-        store, CODEC, removal -> logs.apply(removal.team()).appendToTail(removal));
+        store, CODEC, removal -> logs.apply(removal.team()).loadTailRow(removal));
     Table.REMOVAL.migrateRows(
         store, CODEC, changes, removal -> teams.apply(removal.team()).addRemoval(removal));
   }
@@ -99,7 +104,7 @@ public final class AccessLog {
   /** Appends {@code removal}. The feed has dropped its changes below {@code firstFeedOffset}. */
   void addRemoval(Removal removal, long firstFeedOffset) {
     appendToTail(removal);
-    changes.getNextCheckpoint().putRow(removal.createKey(Table.REMOVAL_TAIL), CODEC, removal);
+    changes.markDirty(this);
     index.addRemoval(removal);
     if (removal.overlaps(firstFeedOffset, Long.MAX_VALUE)) {
       feedRemovals.addRemoval(removal);
@@ -107,10 +112,27 @@ public final class AccessLog {
     if (tail.size() == 2 * PagedMap.MAX_PAGE_VALUES) {
       List<Removal> oldest = tail.subList(0, PagedMap.MAX_PAGE_VALUES);
       pages.appendPage(oldest);
-      oldest.forEach(
-          paged -> changes.getNextCheckpoint().deleteRow(paged.createKey(Table.REMOVAL_TAIL)));
+      for (Removal paged : oldest) {
+        if (paged.epoch() <= capturedEpoch) {
+          changes.getNextCheckpoint().deleteRow(paged.createKey(Table.REMOVAL_TAIL));
+        }
+      }
       oldest.clear();
     }
+  }
+
+  /** Most removals of a large purge have left the tail by now, and never become single rows. */
+  @Override
+  protected void captureRows(Checkpoint checkpoint) {
+    for (Removal removal : Removal.selectAfter(tail, Removal::epoch, capturedEpoch)) {
+      checkpoint.putRow(removal.createKey(Table.REMOVAL_TAIL), CODEC, removal);
+    }
+    capturedEpoch = getLastEpoch();
+  }
+
+  private void loadTailRow(Removal removal) {
+    appendToTail(removal);
+    capturedEpoch = removal.epoch();
   }
 
   private void appendToTail(Removal removal) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochsync.core.model.Author;
 import io.epochsync.core.model.Hashes;
+import io.epochsync.protocol.ByteReader;
 import io.epochsync.protocol.Field;
 import io.epochsync.protocol.MutationResult;
 import io.epochsync.protocol.Operation;
@@ -45,8 +46,7 @@ final class HomeLedgerTest {
 
   @Test
   void encodedLedgerHasNothingOfAPurgedRecord() {
-    PatientImage stored =
-        decodeImage(image.encodeForStorage(0, new PageChanges(HASHES, ContentSizes.DEFAULT, 0)));
+    PatientImage stored = reloadImage();
     assertStampsErased(stored);
     assertOutcomesErased(stored.getLedger());
     assertHeldWritesErased(stored.getLedger());
@@ -57,8 +57,7 @@ final class HomeLedgerTest {
     image.getLedger().recordRestore(7, 3);
     image.getLedger().recordRestore(8, 2);
     image.getLedger().recordRestore(9, 5);
-    PatientImage stored =
-        decodeImage(image.encodeForStorage(0, new PageChanges(HASHES, ContentSizes.DEFAULT, 0)));
+    PatientImage stored = reloadImage();
     assertThat(stored.getLedger().getRestoredVersions()).isEqualTo(Map.of(7L, 2L, 8L, 2L, 9L, 5L));
   }
 
@@ -96,8 +95,15 @@ final class HomeLedgerTest {
     image.apply(JournalEntry.of(kind, key, image.getVersion() + 1, operations));
   }
 
+  private PatientImage reloadImage() {
+    ByteReader row =
+        new ByteReader(image.encodeRow(0, new PageChanges(HASHES, ContentSizes.DEFAULT, 0)));
+    row.readVarint();
+    return decodeImage(row.readBytes());
+  }
+
   private static PatientImage decodeImage(byte[] bytes) {
-    return new PatientImage(bytes, 0, SCOPE, HASHES, _ -> new byte[0]);
+    return new PatientImage(bytes, 0, SCOPE, HASHES, ContentSizes.DEFAULT, _ -> new byte[0]);
   }
 
   private static void assertStampsErased(PatientImage image) {
