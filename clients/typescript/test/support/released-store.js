@@ -37,7 +37,7 @@ export async function inspectStore(store) {
         return Response.json({ code: 'unauthenticated' }, { status: 401 });
       }
       requests[name].push(body);
-      if (name === 'push') {
+      if (name === 'push' && body.mutations.length > 0) {
         resolvePush(body);
       }
       if (name === 'pull') {

@@ -16,13 +16,15 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Opens store-RELEASE.zip: the database and write-ahead log that the client of release 0.1.0
- * (commit 94f8136) or 0.2.0 (commit f4a7168) left at {@code Runtime.halt}, after it stored the data
- * asserted here. Release 0.2.0 had already erased the text of the lost patient's held write.
+ * (commit 94f8136), 0.2.0 (commit f4a7168) or 0.3.0 (commit 9dab0d6d) left at {@code Runtime.halt},
+ * after it stored the data asserted here. The later releases had already erased the text of the
+ * lost patient's held write, and 0.3.0 has retained the write of the weight.
  */
 @ParameterizedClass
 @CsvSource({
   "0.1.0, '\"lost patient\"', 01a31893-3e80-7629-a73b-fa533f07a4cb, 01a31893-3e80-7fb9-b844-86c2017a2c41",
-  "0.2.0, erased, 01a3185c-50cb-7d99-ac94-bb7f055378c0, 01a3185c-50cc-7afc-bb70-9bc586fee933"
+  "0.2.0, erased, 01a3185c-50cb-7d99-ac94-bb7f055378c0, 01a3185c-50cc-7afc-bb70-9bc586fee933",
+  "0.3.0, erased, 01a3185c-5005-7fb9-b844-86c2017a2c41, 01a3185c-5006-7f0f-8b43-343c5198d883"
 })
 final class ReleasedStoreTest extends ExtractedStoreTest {
   @Parameter(0)
@@ -73,18 +75,18 @@ final class ReleasedStoreTest extends ExtractedStoreTest {
     if (release.equals("0.1.0")) {
       answerPull("north", createPage("n3"));
     }
+    transport.history = "0";
     transport.getOpen("/v1/teams").respond(200, "{'teams':[]}");
-    assertThat(
-            transport.listOpen("/v1/push").stream()
-                .map(ManualTransport.Exchange::getBody)
-                .collect(Collectors.joining()))
+    String pushes = readOpenPushes();
+    assertThat(pushes.contains("after")).isEqualTo(release.equals("0.3.0"));
+    assertThat(pushes)
         .containsSubsequence(
             noteKey,
             "\"baseVersion\":4,\"history\"",
             "queued",
             admissionKey,
             "\"createPatient\":true")
-        .doesNotContain("acknowledged", "lost patient", "overwrite", "after");
+        .doesNotContain("acknowledged", "lost patient", "overwrite");
     assertThat(transport.getOpen("/south/pull").getBody()).contains("\"cursor\":\"s1\"");
     assertThat(transport.getOpen("/north/pull").getBody()).contains("\"cursor\":\"n2\"");
     transport
@@ -112,6 +114,28 @@ final class ReleasedStoreTest extends ExtractedStoreTest {
     String storedKey = client.listWrites().get(4).mutation().key();
     assertThat(MutationFactory.getKeyMillis(client.write(Edit.of("p1", Operation.delete("chart")))))
         .isEqualTo(MutationFactory.getKeyMillis(storedKey) + 1);
+  }
+
+  @Test
+  void replaysStoredWritesAfterRestore() {
+    client.startFollowing();
+    if (release.equals("0.1.0")) {
+      answerPull("north", createPage("n3"));
+    }
+    transport.history = "0";
+    transport.getOpen("/v1/teams").respond(200, "{'teams':[]}");
+    transport.history = "a1";
+    transport.getOpen("/south/pull").respond(createPage("s2"));
+    assertThat(client.listWrites().stream().map(ReleasedStoreTest::describeWrite))
+        .contains("p1 queued \"acknowledged\"", "p1 queued 72")
+        .filteredOn("p1 queued 70"::equals)
+        .hasSize(release.equals("0.3.0") ? 1 : 0);
+  }
+
+  private String readOpenPushes() {
+    return transport.listOpen("/v1/push").stream()
+        .map(ManualTransport.Exchange::getBody)
+        .collect(Collectors.joining());
   }
 
   private static String describeWrite(LocalWrite write) {
