@@ -30,8 +30,8 @@ public record Mutation(
   public static final long NO_BASE_VERSION = -1;
 
   /**
-   * The base version that the server gives an admission whose author has never received the
-   * patient. It differs from version 0, which can have imported records.
+   * The base version that the server gives a mutation whose author had no copy of the patient. It
+   * differs from version 0, which can have imported records.
    */
   public static final long UNSEEN_PATIENT = Long.MAX_VALUE;
 

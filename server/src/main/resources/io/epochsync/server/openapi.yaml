@@ -51,7 +51,7 @@ paths:
         "200":
           description: Success
           content:
-            application/json: {schema: {$ref: "#/components/schemas/PushResults"}}
+            application/json: {schema: {$ref: "#/components/schemas/WriteStatuses"}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/patients/{patient}/held:
     parameters:
@@ -1128,6 +1128,12 @@ components:
       required: [results]
       properties:
         results: {type: array, items: {$ref: "#/components/schemas/MutationResult"}}
+    WriteStatuses:
+      type: object
+      required: [results, accessiblePatients]
+      properties:
+        results: {type: array, items: {$ref: "#/components/schemas/MutationResult"}}
+        accessiblePatients: {type: array, items: {type: string}}
     MutationResult:
       type: object
       required: [key, status]

@@ -44,6 +44,12 @@ public interface SyncService {
   CompletableFuture<List<WriteStatus>> readWriteStatuses(Caller caller, List<WriteQuery> writes);
 
   /**
+   * Returns the patients of {@code writes} that are assigned to a team which {@code caller} may
+   * use. That includes a patient whose handoff to such a team has not finished.
+   */
+  CompletableFuture<List<String>> listAccessiblePatients(Caller caller, List<WriteQuery> writes);
+
+  /**
    * Starts {@code parse}, which must not block, when the node has capacity for a bulk push whose
    * request has {@code bodyBytes}. A parsed push is hundreds of objects that the collector would
    * copy while it waits. {@code parse} gets the deadline for {@link #push}, which keeps the

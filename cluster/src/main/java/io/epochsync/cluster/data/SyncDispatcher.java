@@ -45,6 +45,12 @@ record SyncDispatcher(DataPlanes dataPlanes) implements SyncService {
   }
 
   @Override
+  public CompletableFuture<List<String>> listAccessiblePatients(
+      Caller caller, List<WriteQuery> writes) {
+    return getDirectoryService(caller.user()).listAccessiblePatients(caller, writes);
+  }
+
+  @Override
   public <T> CompletableFuture<T> admitBulkPush(
       @Nullable String team,
       int bodyBytes,

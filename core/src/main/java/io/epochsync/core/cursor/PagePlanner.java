@@ -128,7 +128,7 @@ public final class PagePlanner {
           case StartPosition.Beginning _ ->
               startTeamResync(
                   new Event.Resync(ResyncReason.INITIAL_SYNC, null, "the request has no cursor"));
-          case StartPosition.Invalid _ -> startTeamResync(createInvalidCursorResync());
+          case StartPosition.Invalid invalid -> startTeamResync(createInvalidCursorResync(invalid));
           case StartPosition.At at -> resume(at.cursor());
         };
     return hasAllRemovals && planScan() && planGains();
@@ -151,7 +151,7 @@ public final class PagePlanner {
     Event.Resync resync =
         switch (start) {
           case StartPosition.At at -> findTeamResync(at.cursor());
-          case StartPosition.Invalid _ -> createInvalidCursorResync();
+          case StartPosition.Invalid invalid -> createInvalidCursorResync(invalid);
           case StartPosition.Head _, StartPosition.Beginning _ -> null;
         };
     if (resync != null) {
@@ -164,7 +164,14 @@ public final class PagePlanner {
     return createPlan(true, 0);
   }
 
-  private Event.Resync createInvalidCursorResync() {
+  private Event.Resync createInvalidCursorResync(StartPosition.Invalid position) {
+    Cursor unverified = position.unverified();
+    if (unverified != null && !partition.hasInHistory(unverified.timeline())) {
+      return new Event.Resync(
+          ResyncReason.HISTORY_CHANGED,
+          null,
+          "neither the cursor's key nor its timeline is in this cluster's history");
+    }
     return new Event.Resync(
         ResyncReason.CURSOR_INVALID,
         null,

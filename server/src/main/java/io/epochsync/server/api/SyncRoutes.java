@@ -1,7 +1,5 @@
 package io.epochsync.server.api;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import io.epochsync.cluster.api.Caller;
 import io.epochsync.cluster.api.RequestDeadline;
 import io.epochsync.cluster.api.ResponseChannel;
@@ -97,10 +95,9 @@ final class SyncRoutes {
 
   private CompletableFuture<Response> executePush(
       Request request, Push push, RequestDeadline deadline) {
+    // An empty push probes whether the cluster is open, so it gets the same refusals.
     CompletableFuture<List<MutationResult>> call =
-        push.mutations().isEmpty()
-            ? completedFuture(List.of())
-            : service.get().push(request.getCaller(), push.mutations(), deadline);
+        service.get().push(request.getCaller(), push.mutations(), deadline);
     PushFormat format = getFormat(request);
     return call.thenApply(
         results ->
@@ -138,7 +135,10 @@ final class SyncRoutes {
     return service
         .get()
         .readWriteStatuses(request.getCaller(), writes)
-        .thenApply(statuses -> Response.createJson(() -> Push.encodeStatuses(keys, statuses)));
+        .thenCombine(
+            service.get().listAccessiblePatients(request.getCaller(), writes),
+            (statuses, patients) ->
+                Response.createJson(() -> Push.encodeStatuses(keys, statuses, patients)));
   }
 
   private static WriteQuery parseWriteQuery(Parameters write) {

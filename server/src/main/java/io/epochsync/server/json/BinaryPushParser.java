@@ -43,12 +43,22 @@ final class BinaryPushParser {
         continue;
       }
       try {
-        builder.addMutation(canonicalizeMutation(reader.readMutation()));
+        builder.addMutation(markUnseenPatient(canonicalizeMutation(reader.readMutation())));
       } catch (MalformedDataException | ApiException e) {
         builder.rejectInvalid(reader.peekKey(), "the mutation is malformed: " + e.getMessage());
       }
     }
     return builder.getPush();
+  }
+
+  /**
+   * A form that was opened from a copy has that copy's history. Without one, base version 0 does
+   * not include the imported records.
+   */
+  private static Mutation markUnseenPatient(Mutation mutation) {
+    return mutation.baseVersion() == 0 && mutation.after() != null && mutation.history() == null
+        ? mutation.withBaseVersion(Mutation.UNSEEN_PATIENT)
+        : mutation;
   }
 
   private Mutation canonicalizeMutation(Mutation mutation) {

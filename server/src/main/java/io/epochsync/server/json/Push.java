@@ -55,6 +55,19 @@ public record Push(List<Entry> entries, List<Mutation> mutations) {
 
   /** Returns a response body with one status for each of {@code keys}. */
   public static byte[] encodeStatuses(List<String> keys, List<WriteStatus> statuses) {
+    return writeStatuses(keys, statuses).writeSymbol('}').toByteArray();
+  }
+
+  /** Returns the response of a status call, which adds {@code accessiblePatients}. */
+  public static byte[] encodeStatuses(
+      List<String> keys, List<WriteStatus> statuses, List<String> accessiblePatients) {
+    JsonOutput output = writeStatuses(keys, statuses).writeName("accessiblePatients");
+    output.writeSymbol('[');
+    accessiblePatients.forEach(patient -> output.writeSeparator().writeString(patient));
+    return output.writeSymbol(']').writeSymbol('}').toByteArray();
+  }
+
+  private static JsonOutput writeStatuses(List<String> keys, List<WriteStatus> statuses) {
     JsonOutput output = startResponse(keys.size());
     for (int index = 0; index < keys.size(); index++) {
       WriteStatus status = statuses.get(index);
@@ -67,7 +80,7 @@ public record Push(List<Entry> entries, List<Mutation> mutations) {
             output, keys.get(index), status.result().withPurgedRecords(status.purgedRecords()));
       }
     }
-    return output.writeSymbol(']').writeSymbol('}').toByteArray();
+    return output.writeSymbol(']');
   }
 
   /** Returns one result as a JSON object. */

@@ -62,6 +62,7 @@ class RestoreApiTest {
           .as(call)
           .isEqualTo(503);
     }
+    assertThat(sendAsNurse("POST /v1/push", formatPush(""), Map.of()).statusCode()).isEqualTo(503);
     assertThat(sendAsNurse("GET /v1/patients/" + patient.id + "/held", "", Map.of()).statusCode())
         .isEqualTo(503);
     for (String path :
@@ -109,6 +110,40 @@ class RestoreApiTest {
                 cursor,
                 patient.formatMutation("b", "'history':0,'baseVersion':1,'after':[],", VISIT)))
         .contains("applied");
+  }
+
+  @Test
+  void cursorOfLostKeyGetsHistoryChangedAndGrantsNothing() throws Exception {
+    String pull = "POST /v1/teams/" + patient.id + "/pull";
+    node.callAsAdmin("POST /v1/admin/cluster/cursor-keys", "");
+    Conditions.waitUntil("the new key signs", () -> readStatus().get("signingKeyId").asInt() == 2);
+    node.restartNode(_ -> {}, Map.of());
+    writeNote("lost");
+    String cursor = TestNode.parseJson(sendAsNurse(pull, "", Map.of())).get("cursor").asText();
+    restoreDisk(Map.of());
+
+    assertThat(sendAsNurse(pull, "{'cursor':'" + cursor + "'}", Map.of()).body())
+        .contains("history_changed", "archived");
+    String tokenless =
+        "{'cursor':'%s','user':'%s-nurse','device':'tablet'}".formatted(cursor, patient.id);
+    assertThat(node.sendRequest(pull, tokenless, null).statusCode()).isEqualTo(401);
+  }
+
+  @Test
+  void statusCallListsPatientUntilItHasLeftAllTeamsOfTheUser() throws Exception {
+    String body =
+        "{'writes':[{'patient':'%s','key':'k'},{'patient':'unknown','key':'k'}]}"
+            .formatted(patient.id);
+    node.callAsAdmin("PUT /v1/admin/teams/second", "");
+    node.callAsAdmin("PUT /v1/admin/teams/second/members/" + patient.id + "-nurse", "");
+
+    patient.callAsAdmin("PUT", "/teams", "{'teams':['second']}");
+    assertThat(sendAsNurse("POST /v1/writes/status", body, Map.of()).body())
+        .contains("\"accessiblePatients\":[\"" + patient.id + "\"]");
+
+    node.callAsAdmin("DELETE /v1/admin/teams/second/members/" + patient.id + "-nurse", "");
+    assertThat(sendAsNurse("POST /v1/writes/status", body, Map.of()).body())
+        .contains("\"accessiblePatients\":[]");
   }
 
   @Test

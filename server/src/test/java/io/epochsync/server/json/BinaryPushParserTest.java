@@ -37,10 +37,23 @@ class BinaryPushParserTest {
         List.of(
             new Mutation(
                 "k1", "p", VALID.operations(), 7, "north", true, true, history, List.of(entry)),
-            new Mutation("k2", "p", VALID.operations(), 0, "south", false, false, null, List.of()),
+            new Mutation(
+                "k2", "p", VALID.operations(), 0, "south", false, false, history, List.of()),
             VALID);
 
     assertThat(parseMutations(mutations).mutations()).isEqualTo(mutations);
+  }
+
+  @Test
+  void marksPatientAsUnseenIfFormHadNoCopy() {
+    Mutation withoutAfter = VALID.withBaseVersion(0);
+    Mutation withoutCopy = withoutAfter.withAfter(List.of());
+
+    assertThat(
+            parseMutations(List.of(withoutCopy, withoutAfter, withoutCopy.withBaseVersion(1)))
+                .mutations())
+        .extracting(Mutation::baseVersion)
+        .containsExactly(Mutation.UNSEEN_PATIENT, 0L, 1L);
   }
 
   @Test

@@ -187,6 +187,13 @@ public final class SimulatedCluster {
         });
   }
 
+  public CompletableFuture<List<String>> listAccessiblePatients(
+      SimulatedNode node, Author author, List<SyncService.WriteQuery> queries) {
+    return callNode(
+        node,
+        process -> process.getSyncService().listAccessiblePatients(createCaller(author), queries));
+  }
+
   public static SyncService.WriteQuery createQuery(Mutation mutation) {
     return new SyncService.WriteQuery(
         mutation.patient(),

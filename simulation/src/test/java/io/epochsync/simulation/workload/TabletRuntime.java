@@ -127,11 +127,14 @@ final class TabletRuntime implements Transport, Scheduler {
       List<SyncService.WriteQuery> queries =
           List.of(
               JSON.convertValue(parseBody(request).path("writes"), SyncService.WriteQuery[].class));
+      List<String> keys = queries.stream().map(SyncService.WriteQuery::key).toList();
       forwardResponse(
-          cluster.readWriteStatuses(node, author, queries),
-          statuses ->
-              Push.encodeStatuses(
-                  queries.stream().map(SyncService.WriteQuery::key).toList(), statuses),
+          cluster
+              .readWriteStatuses(node, author, queries)
+              .thenCombine(
+                  cluster.listAccessiblePatients(node, author, queries),
+                  (statuses, patients) -> Push.encodeStatuses(keys, statuses, patients)),
+          body -> body,
           handler);
     } else {
       SimulatedSocket socket =

@@ -131,6 +131,10 @@ public final class PullStarter {
       return pull.request().fromHead() ? new StartPosition.Head() : new StartPosition.Beginning();
     }
     Cursor cursor = cursors.decode(text, pull.request().team(), pull.caller().user());
-    return cursor == null ? new StartPosition.Invalid() : new StartPosition.At(cursor);
+    if (cursor != null) {
+      return new StartPosition.At(cursor);
+    }
+    return new StartPosition.Invalid(
+        cursors.namesNewerKey(text) ? CursorCodec.decodeUnverified(text) : null);
   }
 }

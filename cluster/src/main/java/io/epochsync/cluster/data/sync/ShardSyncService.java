@@ -131,6 +131,9 @@ public final class ShardSyncService implements SyncService {
         loop,
         () -> {
           requireOpenCluster(caller);
+          if (mutations.isEmpty()) {
+            return CompletableFuture.completedFuture(List.of());
+          }
           ApiException refusal = findMemoryRefusal(plan.isBulk);
           if (refusal != null) {
             throw refusal;
@@ -161,6 +164,26 @@ public final class ShardSyncService implements SyncService {
         () -> {
           requireOpenCluster(caller);
           return new StatusJob(loop, config, directories, caller, writes).run();
+        });
+  }
+
+  @Override
+  public CompletableFuture<List<String>> listAccessiblePatients(
+      Caller caller, List<WriteQuery> writes) {
+    List<String> patients = writes.stream().map(WriteQuery::patient).distinct().toList();
+    return ApiCalls.runOnLoop(
+        loop,
+        () -> {
+          requireOpenCluster(caller);
+          return directories
+              .readPatients(patients)
+              .thenCombine(
+                  directories.readUser(caller),
+                  (entries, user) ->
+                      patients.stream()
+                          .filter(
+                              patient -> WriteRoute.hasAccess(caller, entries.get(patient), user))
+                          .toList());
         });
   }
 

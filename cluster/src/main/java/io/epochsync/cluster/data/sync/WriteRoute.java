@@ -73,6 +73,12 @@ sealed interface WriteRoute {
         : null;
   }
 
+  /** Returns whether {@code caller} may use one of the current teams of {@code patient}. */
+  static boolean hasAccess(Caller caller, @Nullable PatientEntry patient, UserEntry user) {
+    return select(caller, patient, user) instanceof ToTeam(_, Authority authority)
+        && !(authority instanceof Authority.Denied);
+  }
+
   static boolean hasEverHadAccess(Caller caller, PatientEntry patient, UserEntry user) {
     return caller.isAdministrator()
         || user.teams().stream().anyMatch(patient::hasEverHadTeam)
