@@ -25,8 +25,10 @@ export interface ClientEvents {
   error: unknown;
   /** @internal A write that a restored server has lost was queued again. */
   requeue: undefined;
-  /** @internal A state lacks a record of a stored write. */
+  /** @internal A stored write needs a status call. */
   uncheckedWrite: undefined;
+  /** @internal A removal has left an older copy of its patient. */
+  outdatedCopy: undefined;
 }
 
 /** The registered listeners. One that throws affects neither the others nor the client. */
@@ -41,6 +43,7 @@ export class Listeners {
     error: new Set(),
     requeue: new Set(),
     uncheckedWrite: new Set(),
+    outdatedCopy: new Set(),
   };
 
   /** Returns a function that removes `listener`. */

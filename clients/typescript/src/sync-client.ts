@@ -147,11 +147,7 @@ export class SyncClient {
 
   /** Returns the patient IDs of `team`, or of all visible teams, in ascending order. */
   listPatients(team?: string): Promise<string[]> {
-    return this.runAsOwner('read', (state) =>
-      state.listPatients(
-        state.listVisibleTeams().filter(({ id }) => team === undefined || id === team),
-      ),
-    );
+    return this.runAsOwner('read', (state) => state.listVisiblePatients(team));
   }
 
   /** Returns the patient, with this device's edits, if one of the visible teams has it. */
@@ -161,12 +157,16 @@ export class SyncClient {
 
   /** Returns the queued, held and rejected writes in the order in which they were made. */
   listWrites(): Promise<QueuedMutation[]> {
-    return this.runAsOwner('read', ({ queue }) => queue.listUnapplied());
+    return this.runAsOwner('read', ({ queue, writes }) =>
+      writes.hideUnconfirmedText(queue.listUnapplied()),
+    );
   }
 
   /** Returns the held writes of `patient`, which its chart does not show, oldest first. */
   listHeldWrites(patient: string): Promise<QueuedMutation[]> {
-    return this.runAsOwner('read', ({ queue }) => queue.listHeld(patient));
+    return this.runAsOwner('read', ({ queue, writes }) =>
+      writes.hideUnconfirmedText(queue.listHeld(patient)),
+    );
   }
 
   /** Asks the server for the oldest 1,000 held writes of all users to `patient`. */

@@ -11,6 +11,7 @@ import { createTemporaryDirectory } from './support/files.js';
 import {
   blockForever,
   createRemovalResponse,
+  createStatusHandler,
   DEFAULT_HANDLERS,
   FIRST_PAGE,
   openClient,
@@ -39,7 +40,10 @@ for (const [description, faults] of [
 ]) {
   it(`hides a removed patient and pushes while the store is ${description}, and erases it later`, async (context) => {
     const store = await openSqliteStore(':memory:');
-    const handlers = { push: context.mock.fn(DEFAULT_HANDLERS.push) };
+    const handlers = {
+      push: context.mock.fn(DEFAULT_HANDLERS.push),
+      status: createStatusHandler({ status: 'applied', version: 9 }),
+    };
     const client = await openClient(context, handlers, { store, storeTimeoutMillis: 20 });
     await client.sync();
     for (const record of ['first', 'second']) {
@@ -267,6 +271,24 @@ describe('IndexedDB in Chromium', () => {
       ),
     );
     assert.deepEqual(records, ['before', 'after']);
+  });
+
+  it('stores the queued writes again if the database is deleted before close', async () => {
+    const writeCount = await page.evaluate(async () => {
+      const { SyncClient, openIndexedDbStore, createUnsignedToken } = globalThis.bundle;
+      const openClient = async () =>
+        SyncClient.open({
+          baseUrls: [location.origin],
+          getToken: () => createUnsignedToken(),
+          store: await openIndexedDbStore('idle'),
+        });
+      const client = await openClient();
+      await client.write({ patient: 'p1', operations: [{ op: 'create', record: 'queued' }] });
+      await new Promise((resolve) => (indexedDB.deleteDatabase('idle').onsuccess = resolve));
+      await client.close();
+      return (await (await openClient()).listWrites()).length;
+    });
+    assert.equal(writeCount, 1);
   });
 
   it('never applies a commit that was aborted while another transaction blocked it', async () => {

@@ -2,6 +2,7 @@ import { IdentityError } from '../errors.js';
 import type { ForeignIdentity, Identity, Owner } from '../protocol/identity.js';
 import { createKey, getKeyMillis } from '../protocol/keys.js';
 import type { WriteBatch } from '../store/store.js';
+import { isDeviceId } from '../protocol/limits.js';
 
 const OWNER_KEY = 'owner';
 const FOREIGN_IDENTITY_KEY = 'foreignIdentity';
@@ -51,7 +52,7 @@ export class DeviceRecord {
     }
   }
 
-  /** Makes `identity` the owner, unless the store has one. Adds the device to a named user. */
+  /** Makes `identity` the owner, unless the store has one. Adds the device to a user without a valid one. */
   bindOwner(identity: Owner | undefined): void {
     if (identity && this.canBind(identity)) {
       this.owner = identity;
@@ -131,11 +132,15 @@ export class DeviceRecord {
 
   private canBind({ user, device }: Owner): boolean {
     const { owner } = this;
-    return !owner || (owner.user === user && owner.device === undefined && device !== undefined);
+    return !owner || (owner.user === user && !isDeviceId(owner.device) && isDeviceId(device));
   }
 
   private isOwner({ user, device }: Owner): boolean {
-    return this.owner?.user === user && (device === undefined || this.owner.device === device);
+    const { owner } = this;
+    return (
+      owner?.user === user &&
+      (device === undefined || owner.device === device || ![owner.device, device].some(isDeviceId))
+    );
   }
 }
 

@@ -47,6 +47,11 @@ export class LocalDatabase {
       );
     this.removalMarker = guardMarker('removal', store.removalMarker);
     this.identityMarker = guardMarker('identity', store.identityMarker);
+    store.setDisconnectListener?.(() => {
+      if (!this.isClosed) {
+        this.flush().catch((error: unknown) => listeners.emit('error', error));
+      }
+    });
   }
 
   /**
@@ -143,7 +148,8 @@ export class LocalDatabase {
     return this.mutex.runWithPermit(async () => {
       if (!this.isClosed) {
         this.isClosed = true;
-        if (this.deferredActions.length > 0) {
+        if (this.deferredActions.length > 0 || this.state?.queue.isEmpty() === false) {
+          // An empty transaction detects a deleted database, and then stores the writes again.
           await this.runTransaction(() => undefined).catch((error: unknown) =>
             this.listeners.emit('error', error),
           );
@@ -251,7 +257,7 @@ export class LocalDatabase {
     const metadata = await this.store.readMetadata();
     checkFormatVersion(metadata);
     if (metadata.size === 0 && this.metadata.size > 0) {
-      // The browser has evicted the database. Only the unsent writes cannot be pulled again.
+      // The browser has evicted the database. Only the writes cannot be pulled again.
       const evicted = this.createState();
       this.deferredActions = [(state) => state.restoreWrites(evicted)];
       this.listeners.emit('change', { patients: evicted.listPatients(evicted.listVisibleTeams()) });
@@ -270,7 +276,8 @@ export class LocalDatabase {
 
   private notifyListeners(state: LocalState): void {
     state.detectVisibilityChanges();
-    const { results, patients, hasRequeued, needsStatusCheck } = state.takeEvents();
+    const { results, patients, hasRequeued, needsStatusCheck, hasOutdatedCopy } =
+      state.takeEvents();
     results.forEach((event) => this.listeners.emit('result', event));
     if (patients.length > 0) {
       this.listeners.emit('change', { patients });
@@ -280,6 +287,9 @@ export class LocalDatabase {
     }
     if (needsStatusCheck) {
       this.listeners.emit('uncheckedWrite', undefined);
+    }
+    if (hasOutdatedCopy) {
+      this.listeners.emit('outdatedCopy', undefined);
     }
   }
 }

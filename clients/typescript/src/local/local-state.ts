@@ -88,15 +88,24 @@ export class LocalState {
     patients: string[];
     hasRequeued: boolean;
     needsStatusCheck: boolean;
+    hasOutdatedCopy: boolean;
   } {
     const patients = [...this.changedPatients];
     const { hasRequeued } = this.replayer;
     const { needsStatusCheck } = this.writes;
+    const hasOutdatedCopy = this.replica.hasNewOutdatedCopy;
     this.changedPatients.clear();
+    this.replica.hasNewOutdatedCopy = false;
     this.writes.needsStatusCheck = false;
     this.replayer.hasRequeued = false;
     this.views.finishTransaction(patients);
-    return { results: this.writes.takeResults(), patients, hasRequeued, needsStatusCheck };
+    return {
+      results: this.writes.takeResults(),
+      patients,
+      hasRequeued,
+      needsStatusCheck,
+      hasOutdatedCopy,
+    };
   }
 
   /** Returns whether anything has changed since the last transaction. */
@@ -122,6 +131,14 @@ export class LocalState {
       .listPatients()
       .filter((patient) => this.views.isCreating(patient, teams));
     return [...new Set([...teams.flatMap((team) => [...team.copy.keys()]), ...created])].sort();
+  }
+
+  /** Returns the sorted IDs of the visible patients of `teamId`, or of all teams. */
+  listVisiblePatients(teamId: string | undefined): string[] {
+    const teams = this.listVisibleTeams();
+    return this.listPatients(
+      teams.filter(({ id }) => teamId === undefined || id === teamId),
+    ).filter((patient) => !this.views.isOutdated(patient, teams));
   }
 
   readPatient(patient: string): Promise<PatientView | undefined> {
@@ -151,7 +168,9 @@ export class LocalState {
   applyPage(team: string, answeredCursor: string | null, page: Page): PageOutcome {
     const wasResyncing = this.replica.teams.get(team)?.header.isResyncing === true;
     if (answeredCursor === this.replica.getCursor(team)) {
-      this.replayer.replayLostWrites(team, page.events);
+      this.replayer
+        .replayLostWrites(team, page.events)
+        .forEach((mutation) => this.writes.markUnchecked({ ...mutation, ownsVersion: false }));
     }
     const resyncedPatients = page.events.some(isTeamResync)
       ? this.listPatientsWithWrites(team)
@@ -206,14 +225,14 @@ export class LocalState {
     }
   }
 
-  /** Copies the owner and the unapplied writes of `source` into this empty state. */
+  /** Copies the owner and the writes of `source` into this empty state. */
   restoreWrites(source: LocalState): void {
     this.device.bindOwner(source.device.owner);
     this.device.setStoreId(source.device.storeId);
     this.device.setHistory(source.device.history, source.device.sentKeyMillis);
     this.device.setForeignIdentity(source.device.foreignIdentity);
     this.device.recordKey(source.device.createNextKey(0));
-    source.queue.listUnapplied().forEach((mutation) => this.queue.put(mutation));
+    source.queue.listWithRetained().forEach((mutation) => this.queue.put(mutation));
   }
 
   checkCanWipe(force: boolean): void {
@@ -278,7 +297,7 @@ export class LocalState {
     }
     patients
       .filter((patient) => this.replica.isPatientLost(patient))
-      .forEach((patient) => this.writes.removeAppliedMutations(patient));
+      .forEach((patient) => this.writes.retainAppliedMutations(patient));
   }
 
   private reconcileWrites(team: string, notices: readonly Notice[], endsResync: boolean): void {
@@ -313,6 +332,9 @@ export class LocalState {
       ) {
         this.changedPatients.add(patient);
       }
+    }
+    if (notices.some(({ reason }) => reason === 'device_revoked')) {
+      this.writes.eraseTextOfRevokedDevice();
     }
   }
 }

@@ -15,6 +15,8 @@ export interface CopyHeader {
   version: number;
   /** The version from which the copy is exact. */
   throughVersion: number;
+  /** Whether `throughVersion` is the version of another team's copy that was removed. */
+  isOutdated?: boolean | undefined;
   segmentCount: number;
   /** The size of the state or of the last fold. */
   baseBytes: number;
@@ -51,6 +53,12 @@ export class PatientCopy {
     const writer = (this.unwritten ??= new ByteWriter());
     const previousSize = writer.size;
     this.header[counter] += operations.write(writer).size - previousSize;
+  }
+
+  /** Returns the version of this copy, or the higher one that a removed copy had reached. */
+  getMinVersion(): number {
+    const { version, throughVersion, isOutdated } = this.header;
+    return isOutdated ? Math.max(version, throughVersion) : version;
   }
 
   needsFold(): boolean {

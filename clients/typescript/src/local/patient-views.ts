@@ -19,7 +19,7 @@ export interface PatientView {
   readonly teams: readonly string[];
   /** Everything that `records` is made of: the `baseVersion` of an edit of them. */
   readonly version: ViewVersion;
-  /** False while a state that was split over pages still waits for later changes. */
+  /** False while a split state, or a copy that is older than a removed one, waits for later changes. */
   readonly isExact: boolean;
   /** The number of mutations in `records` that the server has not answered. */
   readonly pendingMutationCount: number;
@@ -48,12 +48,23 @@ export class PatientViews {
     return teams.some(({ id }) => this.queue.isCreating(patient, id));
   }
 
+  /** Returns whether the view of `teams` would lack a change that a removed or hidden copy has shown. */
+  isOutdated(patient: string, teams: readonly TeamReplica[]): boolean {
+    const minVersion = this.replica.getMinVersion(patient);
+    const version = this.replica.findNewestCopy(patient, teams)?.copy.header.version ?? minVersion;
+    const ownVersions = this.queue
+      .listForPatient(patient)
+      .map(({ result }) => result?.version ?? 0)
+      .filter((ownVersion) => ownVersion > version && ownVersion <= minVersion);
+    return version + ownVersions.length < minVersion;
+  }
+
   async readPatient(
     patient: string,
     teams: readonly TeamReplica[],
   ): Promise<PatientView | undefined> {
     const source = this.replica.findNewestCopy(patient, teams);
-    if (!source && !this.isCreating(patient, teams)) {
+    if (source ? this.isOutdated(patient, teams) : !this.isCreating(patient, teams)) {
       return undefined;
     }
     const { records, shown, pendingMutationCount } = await this.combineWrites(

@@ -35,6 +35,8 @@ export interface TeamReplica extends Record<CopyKind, Map<string, PatientCopy>> 
  */
 export class Replica {
   readonly teams = new Map<string, TeamReplica>();
+  /** Whether a removal has outdated a copy since the last events were taken. */
+  hasNewOutdatedCopy = false;
   private readonly purgedPatients = new Set<string>();
   private readonly purgedRecords = new Map<string, Set<string>>();
   private readonly dirtyCopies = new Map<PatientCopy, CopyEntry>();
@@ -114,8 +116,48 @@ export class Replica {
   }
 
   removePatient(team: TeamReplica, patient: string): void {
+    const minVersion = team.copy.get(patient)?.getMinVersion() ?? 0;
     COPY_KINDS.forEach((kind) => {
       this.eraseCopy(team, kind, patient);
+    });
+    for (const otherTeam of minVersion > 0 ? this.teams.values() : []) {
+      const copy = otherTeam.copy.get(patient);
+      if (copy && copy.getMinVersion() < minVersion) {
+        copy.header.throughVersion = Math.max(copy.header.throughVersion, minVersion);
+        copy.header.isOutdated = this.hasNewOutdatedCopy = true;
+        this.markDirty(otherTeam, 'copy', patient, copy);
+      }
+    }
+  }
+
+  /** Returns the highest version that a copy of `patient` has, or had when it was removed. */
+  getMinVersion(patient: string): number {
+    return Math.max(
+      0,
+      ...Array.from(this.teams.values(), ({ copy }) => copy.get(patient)?.getMinVersion() ?? 0),
+    );
+  }
+
+  /** Returns the minimum version of each copy of `teamId` that has not reached it, by patient. */
+  listOutdatedCopies(teamId: string): Map<string, number> {
+    const minVersions = new Map<string, number>();
+    this.teams.get(teamId)?.copy.forEach((copy, patient) => {
+      if (copy.header.version < copy.getMinVersion()) {
+        minVersions.set(patient, copy.getMinVersion());
+      }
+    });
+    return minVersions;
+  }
+
+  /** Ends the wait for `minVersions`, which a restore has lost if a later pull lacks them. */
+  clearMinVersions(teamId: string, minVersions: ReadonlyMap<string, number>): void {
+    const team = this.teams.get(teamId);
+    minVersions.forEach((minVersion, patient) => {
+      const copy = team?.copy.get(patient);
+      if (team && copy?.header.isOutdated && copy.getMinVersion() === minVersion) {
+        Object.assign(copy.header, { throughVersion: 0, isOutdated: undefined });
+        this.markDirty(team, 'copy', patient, copy);
+      }
     });
   }
 

@@ -13,7 +13,7 @@ export interface QueuedMutation extends Mutation {
   readonly isPurgedDataErased?: boolean;
   /** The records of those operations. */
   readonly purgedRecords?: readonly string[];
-  /** Whether `operations` was emptied because the device lost the patient of a held or discarded write. */
+  /** Whether `operations` is empty because the device has no copy of the patient of a held or discarded write. */
   readonly isTextErased?: boolean;
   /** @internal Whether it was acknowledged, and then queued again after a restore. */
   readonly wasReplayed?: boolean;
@@ -25,7 +25,7 @@ export interface QueuedMutation extends Mutation {
   readonly isBaseFinal?: boolean;
   /** @internal Whether it creates a patient that a page has already delivered or removed. */
   readonly isCreationObsolete?: boolean;
-  /** @internal How many states have lacked one of its records since its last status call. */
+  /** @internal How many states or changes have not matched it since its last status call. */
   readonly uncheckedStateCount?: number | undefined;
 }
 
@@ -127,6 +127,13 @@ export class UploadQueue {
       }
     }
     return false;
+  }
+
+  /** Returns all mutations, also retained ones, in queue order. */
+  listWithRetained(): QueuedMutation[] {
+    return [...this.retainedEntries.values(), ...this.entries.values()]
+      .sort((left, right) => left.sequenceNumber - right.sequenceNumber)
+      .map(({ mutation }) => mutation);
   }
 
   listAll(): QueuedMutation[] {

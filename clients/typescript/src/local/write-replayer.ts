@@ -7,6 +7,7 @@ import { isStoredOnServer } from './upload-queue.js';
 import type { QueuedMutation, UploadQueue } from './upload-queue.js';
 import { getKeyMillis } from '../protocol/keys.js';
 import { BaseLowering } from './base-lowering.js';
+import { hasSameOperations } from './write-matcher.js';
 
 /**
  * Queues writes again that a server has lost in a restore from older disks. They keep their keys and
@@ -45,8 +46,12 @@ export class WriteReplayer {
     }
   }
 
-  /** Replays the patients of which `events`, before they are applied, show a lost write. */
-  replayLostWrites(team: string, events: readonly PageEvent[]): void {
+  /**
+   * Replays the patients of which `events`, before they are applied, show a lost write. Returns the
+   * writes for which only a status call can tell.
+   */
+  replayLostWrites(team: string, events: readonly PageEvent[]): QueuedMutation[] {
+    const mismatches: QueuedMutation[] = [];
     const lostPatients = new Set<string>();
     const appliedByPatient = new Map<string, Map<number | undefined, QueuedMutation>>();
     let hasHistoryChanged = false;
@@ -60,12 +65,15 @@ export class WriteReplayer {
         const mutation = applied.get(event.version);
         if (mutation && !mutation.wasReplayed && !this.canBeSameWrite(event, mutation)) {
           lostPatients.add(event.patient);
+        } else if (mutation && !hasSameOperations(event.operations, mutation.operations)) {
+          mismatches.push(mutation);
         }
       }
     }
     if (hasHistoryChanged || lostPatients.size > 0) {
       this.startReplay(lostPatients, 0);
     }
+    return mismatches.filter(({ patient }) => !lostPatients.has(patient));
   }
 
   /** Queues those answered writes of `patient` again that match `predicate` and still have their text. */

@@ -1,5 +1,6 @@
 import type { ClientEvents } from '../listeners.js';
 import type { StateEvent } from '../protocol/events.js';
+import { getKeyMillis } from '../protocol/keys.js';
 import type { Mutation, MutationResult, WriteStatus } from '../protocol/mutation.js';
 import type { Operation } from '../protocol/operations.js';
 import type { WriteBatch } from '../store/store.js';
@@ -8,6 +9,7 @@ import type { Replica } from './replica.js';
 import { isRefused, isRetained } from './upload-queue.js';
 import type { QueuedMutation, UploadQueue } from './upload-queue.js';
 import type { WriteReplayer } from './write-replayer.js';
+import { decodeState, isReflectedIn } from './write-matcher.js';
 
 /** A mutation as it was at the request, and the server's answer for it. */
 export interface Answer<Result> {
@@ -16,6 +18,8 @@ export interface Answer<Result> {
 }
 
 const RETENTION_MILLIS = 72 * 3600 * 1000;
+/** The server may have forgotten an older key. */
+const KEY_RETENTION_MILLIS = 14 * 24 * 3600 * 1000;
 const MAX_RETAINED_COUNT = 10_000;
 const PURGED_RESULT: MutationResult = { status: 'rejected', reason: 'purged' };
 
@@ -23,16 +27,17 @@ const PURGED_RESULT: MutationResult = { status: 'rejected', reason: 'purged' };
  * The life cycle of this device's mutations.
  *
  * - A queued one stays until a result or a purge of all its records.
- * - An applied one stays until the copy includes it, and is then retained for a replay until the
- *   patient is lost. Its dependents keep its version.
+ * - An applied one stays until the copy includes it, and is then retained for a replay.
+ *   Its dependents keep its version.
  * - A held one stays until it is released or dismissed.
  * - A rejected one stays until it is dismissed.
  *
- * A purge erases the operations on its records from all of them. The loss of a patient erases the
- * operations of its held and discarded ones.
+ * A purge erases the operations on its records from all of them. The operations of the applied, held
+ * and discarded ones are erased once the server has confirmed the loss of their patient. A removal
+ * only hides them, because another team can be about to deliver the patient.
  */
 export class WriteTracker {
-  /** Whether a state has made a status call necessary since the last events were taken. */
+  /** Whether a page has made a status call necessary since the last events were taken. */
   needsStatusCheck = false;
 
   /** The mutations that got a result since `takeResults`, without the operations erased since. */
@@ -60,8 +65,27 @@ export class WriteTracker {
 
   /** Returns the version of the acknowledged write `key`, if it is known. */
   getVersion(key: string): number | undefined {
-    const mutation = this.queue.get(key);
+    const mutation = this.queue.getWithRetained(key);
     return mutation ? mutation.result?.version : this.saves.getVersion(key);
+  }
+
+  /** Returns whether `mutation` is retained, held or discarded, and has text but no copy of its patient. */
+  awaitsLossConfirmation(mutation: QueuedMutation): boolean {
+    return (
+      (isRetained(mutation) || isHeldOrDiscarded(mutation)) &&
+      mutation.operations.length > 0 &&
+      !this.replica.findNewestCopy(mutation.patient)
+    );
+  }
+
+  /** Returns `mutations` as the application may see them. */
+  hideUnconfirmedText(mutations: readonly QueuedMutation[]): QueuedMutation[] {
+    // Release 0.1.0 kept and showed the text of a lost patient's write. A sync erases it.
+    return mutations.map((mutation) =>
+      mutation.after && this.awaitsLossConfirmation(mutation)
+        ? eraseOperations(mutation)
+        : mutation,
+    );
   }
 
   /** Returns whether the store has the text of a write whose purge no pull would report. */
@@ -69,6 +93,7 @@ export class WriteTracker {
     const { teams } = this.replica;
     return (
       this.queue.listUnchecked().length > 0 ||
+      this.listUnconfirmed().length > 0 ||
       [...teams.values()].some(({ header }) => header.awaitedPatients?.length) ||
       this.queue
         .listPatients()
@@ -97,7 +122,11 @@ export class WriteTracker {
           : !this.replica.findNewestCopy(patient) &&
             !(createPatient && !isCreationObsolete && this.replica.teams.has(team)),
       );
-    return [...new Set([...unapplied, ...this.queue.listUnchecked()])];
+    const retained = this.queue
+      .listRetainedPatients()
+      .filter((patient) => this.replica.isPatientLost(patient))
+      .flatMap((patient) => this.queue.listRetained(patient));
+    return [...new Set([...unapplied, ...this.queue.listUnchecked(), ...retained])];
   }
 
   /** Call it before `mutations` are pushed. */
@@ -133,7 +162,11 @@ export class WriteTracker {
   }
 
   /** Stores the answers of a status call. */
-  recordStatuses(answers: readonly Answer<WriteStatus>[]): void {
+  recordStatuses(
+    answers: readonly Answer<WriteStatus>[],
+    accessiblePatients: ReadonlySet<string>,
+  ): void {
+    const restoredPatients = new Set<string>();
     const released: Answer<WriteStatus>[] = [];
     const lost: Answer<WriteStatus>[] = [];
     for (const answer of answers) {
@@ -161,6 +194,10 @@ export class WriteTracker {
           mutation = this.resolveMutation(mutation, result);
         }
       }
+      if (mutation && result.status === 'unknown' && this.isLostIfUnknown(requested)) {
+        this.queue.put((mutation = { ...mutation, wasReplayed: true }));
+        restoredPatients.add(mutation.patient);
+      }
       if (mutation && isRetained(mutation)) {
         this.reconcileRetainedMutation(mutation, result);
       } else if (mutation) {
@@ -168,6 +205,7 @@ export class WriteTracker {
       }
     }
     this.recordAcknowledgements(released);
+    this.replayer.replayPatients(restoredPatients);
     // The server was restored from an older copy, so only this device still has the text.
     const lostKeys = new Set(lost.map(({ mutation }) => mutation.key));
     for (const patient of collectPatients(lost)) {
@@ -176,6 +214,27 @@ export class WriteTracker {
         ({ key, result }) => lostKeys.has(key) && result?.status === 'held',
       );
     }
+    for (const answer of answers.filter((answer) => confirmsLoss(answer, accessiblePatients))) {
+      const mutation = this.queue.getWithRetained(answer.mutation.key);
+      if (mutation && this.awaitsLossConfirmation(mutation)) {
+        this.eraseText(mutation);
+      }
+    }
+  }
+
+  /** Erases the text that awaits the confirmation of a loss. */
+  eraseTextOfRevokedDevice(): void {
+    this.listUnconfirmed().forEach((mutation) => this.eraseText(mutation));
+  }
+
+  /**
+   * Without a token, no status call can confirm a loss or report a purge. Only the applied mutations
+   * then wait for one, until they expire.
+   */
+  eraseTextWithoutToken(): void {
+    this.listUnconfirmed()
+      .filter((mutation) => !isRetained(mutation) || this.isExpired(mutation))
+      .forEach((mutation) => this.eraseText(mutation));
   }
 
   /** Removes a held or rejected mutation, and returns whether there was one with `key`. */
@@ -189,24 +248,34 @@ export class WriteTracker {
     return true;
   }
 
+  /** Returns the applied mutations that the pulls of `team` are to deliver. */
+  listUndelivered(team: string): QueuedMutation[] {
+    return this.queue
+      .listApplied()
+      .filter(
+        (mutation) =>
+          (this.replica.findNewestCopy(mutation.patient)?.team ?? mutation.team) === team,
+      );
+  }
+
   /**
    * Handles those of `mutations` that the copies of `team` lack. They were applied before a pull that
-   * is now current, so the server has lost them. Each is pushed once more, and otherwise removed.
+   * is now current, so the server has lost them, unless their patient has left the team. Each lost one
+   * is pushed once more, and otherwise removed.
    */
   resolveMissingMutations(team: string, mutations: readonly QueuedMutation[]): void {
+    const results = new Set(mutations.map(({ result }) => result));
     const lostPatients = new Set<string>();
-    for (const { key, result } of mutations) {
-      const mutation = this.queue.get(key);
-      if (
-        mutation &&
-        mutation.result === result &&
-        (this.replica.findNewestCopy(mutation.patient)?.team ?? mutation.team) === team
-      ) {
-        if (mutation.wasReplayed || mutation.operations.length === 0) {
-          this.removeMutation(mutation);
-        } else {
-          lostPatients.add(mutation.patient);
-        }
+    for (const mutation of results.size > 0 ? this.listUndelivered(team) : []) {
+      if (!results.has(mutation.result)) {
+        continue;
+      }
+      if (!this.replica.findNewestCopy(mutation.patient)) {
+        this.retainMutation(mutation);
+      } else if (mutation.wasReplayed || mutation.operations.length === 0) {
+        this.removeMutation(mutation);
+      } else {
+        lostPatients.add(mutation.patient);
       }
     }
     this.replayer.replayPatients(lostPatients);
@@ -219,49 +288,67 @@ export class WriteTracker {
     }
   }
 
-  /** Erases what the device may no longer keep of the retained mutations of `patient`. */
+  /** Erases the purged data from the retained mutations of `patient`, and shows those that no copy includes. */
   reconcileRetained(patient: string): void {
-    if (!this.replica.findNewestCopy(patient) || this.replica.getPurgedRecords(patient)) {
+    if (this.replica.isPatientPurged(patient) || this.replica.getPurgedRecords(patient)) {
       this.queue
         .listRetained(patient)
         .forEach((mutation) => this.reconcileRetainedMutation(mutation));
+    }
+    const version = this.replica.findNewestCopy(patient)?.copy.header.version ?? Infinity;
+    const isMissing = ({ ownsVersion, result }: QueuedMutation): boolean =>
+      ownsVersion === true && (result?.version ?? 0) > version;
+    const mutations = this.queue.listRetained(patient);
+    this.needsStatusCheck ||= mutations.length > 0 && this.replica.isPatientLost(patient);
+    if (mutations.some(isMissing)) {
+      this.queue.reopenRetained(new Set([patient]));
+      mutations.forEach((mutation) =>
+        this.putMutation(
+          isMissing(mutation) ? { ...mutation, retainedAtMillis: undefined } : mutation,
+        ),
+      );
     }
   }
 
   /**
    * A state names no purged record, so each mutation of a record that `state`, a last chunk, lacks
-   * needs a status call.
+   * needs a status call. So does an applied one that it should include and does not show, because a
+   * restore may have lost it.
    */
-  recordState({ patient, records }: StateEvent): void {
+  recordState({ patient, version, records }: StateEvent): void {
     const mutations = [...this.queue.listRetained(patient), ...this.queue.listForPatient(patient)];
-    const liveRecords = new Set(
-      mutations.length > 0 ? records.decode().map(({ record }) => record) : [],
-    );
-    for (const mutation of mutations) {
-      if (mutation.operations.some(({ record }) => !liveRecords.has(record))) {
-        this.queue.put({
-          ...mutation,
-          uncheckedStateCount: (mutation.uncheckedStateCount ?? 0) + 1,
-        });
-        this.needsStatusCheck = true;
-      }
+    if (mutations.length === 0) {
+      return;
     }
+    const values = decodeState(records);
+    mutations
+      .filter(({ operations, result }) =>
+        (result?.version ?? Infinity) <= version
+          ? !isReflectedIn(values, operations)
+          : operations.some(({ record }) => !values.has(record)),
+      )
+      .forEach((mutation) => this.markUnchecked(mutation));
   }
 
-  /** Removes the applied mutations of the lost `patient`. */
-  removeAppliedMutations(patient: string): void {
+  /** Stores `mutation`, and requests a status call for it. */
+  markUnchecked(mutation: QueuedMutation): void {
+    this.queue.put({ ...mutation, uncheckedStateCount: (mutation.uncheckedStateCount ?? 0) + 1 });
+    this.needsStatusCheck = true;
+  }
+
+  /** Retains the applied mutations of `patient`, which has no copy. */
+  retainAppliedMutations(patient: string): void {
     this.queue
       .listForPatient(patient)
       .filter(({ result }) => result?.status === 'applied')
-      .forEach((mutation) => this.removeMutation(mutation));
+      .forEach((mutation) => this.retainMutation(mutation));
   }
 
   /** Removes the old retained mutations of the patients of `team`, whose history a pull has confirmed. */
   expireRetained(team: string): void {
     let excessCount = this.queue.retainedCount - MAX_RETAINED_COUNT;
     for (const mutation of this.queue.iterateRetained()) {
-      const ageMillis = Math.abs(this.getNowMillis() - (mutation.retainedAtMillis ?? 0));
-      if (excessCount-- <= 0 && ageMillis <= RETENTION_MILLIS) {
+      if (excessCount-- <= 0 && !this.isExpired(mutation)) {
         return;
       }
       if (this.replica.teams.get(team)?.copy.has(mutation.patient)) {
@@ -272,9 +359,40 @@ export class WriteTracker {
 
   /** Returns the results that were stored since the last call. */
   takeResults(): ClientEvents['result'][] {
-    const mutations = [...this.resolvedMutations.values()];
+    const mutations = this.hideUnconfirmedText([...this.resolvedMutations.values()]);
     this.resolvedMutations.clear();
     return mutations.flatMap(({ result, ...mutation }) => (result ? { mutation, result } : []));
+  }
+
+  private listUnconfirmed(): QueuedMutation[] {
+    const { queue } = this;
+    return [...new Set([...queue.listPatients(), ...queue.listRetainedPatients()])]
+      .filter((patient) => !this.replica.findNewestCopy(patient))
+      .flatMap((patient) => [...queue.listRetained(patient), ...queue.listForPatient(patient)])
+      .filter((mutation) => this.awaitsLossConfirmation(mutation));
+  }
+
+  private isExpired({ retainedAtMillis = 0 }: QueuedMutation): boolean {
+    return Math.abs(this.getNowMillis() - retainedAtMillis) > RETENTION_MILLIS;
+  }
+
+  /** Returns whether `mutation` is applied, and is lost if the server does not know its key. */
+  private isLostIfUnknown({ key, result, wasReplayed }: QueuedMutation): boolean {
+    return (
+      result?.status === 'applied' &&
+      !wasReplayed &&
+      this.getNowMillis() - getKeyMillis(key) < KEY_RETENTION_MILLIS
+    );
+  }
+
+  /** Removes a retained `mutation`, and erases the operations of any other. */
+  private eraseText(mutation: QueuedMutation): void {
+    if (isRetained(mutation)) {
+      this.removeMutation(mutation);
+    } else {
+      this.putMutation(eraseOperations(mutation));
+      this.batch.erasesData = true;
+    }
   }
 
   /** Puts the versions of the applied writes among `answers` into the `after` of their dependents. */
@@ -319,18 +437,15 @@ export class WriteTracker {
     } else if (
       isLost &&
       operations.length > 0 &&
-      (result.status === 'held' || result.reason === 'discarded')
+      (result.reason === 'access_revoked' || result.reason === 'device_revoked')
     ) {
-      this.putMutation({ ...replaceOperations(mutation, []), isTextErased: true });
-      this.batch.erasesData = true;
+      // This result confirms the loss.
+      this.eraseText(mutation);
     }
   }
 
   private reconcileRetainedMutation(mutation: QueuedMutation, answer?: WriteStatus): void {
-    if (
-      this.replica.isPatientLost(mutation.patient) ||
-      this.excludePurgedData(mutation, answer).operations.length === 0
-    ) {
+    if (this.excludePurgedData(mutation, answer).operations.length === 0) {
       this.removeMutation(mutation);
     }
   }
@@ -393,8 +508,13 @@ export class WriteTracker {
 
   /** Retains the applied `mutation`, or removes it if it could not be replayed. */
   private retainMutation(mutation: QueuedMutation): void {
-    if (mutation.operations.length > 0 && !this.replica.isPatientLost(mutation.patient)) {
-      this.putMutation({ ...mutation, retainedAtMillis: this.getNowMillis() });
+    if (mutation.operations.length > 0) {
+      this.putMutation({
+        ...mutation,
+        retainedAtMillis: this.getNowMillis(),
+        isCreationObsolete: mutation.createPatient,
+      });
+      this.needsStatusCheck ||= this.replica.isPatientLost(mutation.patient);
     } else {
       this.removeMutation(mutation);
     }
@@ -410,6 +530,24 @@ export class WriteTracker {
 
 export function isDependencyLost({ result }: Answer<MutationResult>): boolean {
   return result.status === 'retry' && result.reason === 'dependency_lost';
+}
+
+/** Returns whether `answer` says that the device may no longer see the patient of an answered write. */
+export function confirmsLoss(
+  { mutation, result }: Answer<WriteStatus>,
+  accessiblePatients: ReadonlySet<string>,
+): boolean {
+  return (
+    !!mutation.result && result.status !== 'retry' && !accessiblePatients.has(mutation.patient)
+  );
+}
+
+function isHeldOrDiscarded({ result }: QueuedMutation): boolean {
+  return result?.status === 'held' || result?.reason === 'discarded';
+}
+
+function eraseOperations(mutation: QueuedMutation): QueuedMutation {
+  return { ...replaceOperations(mutation, []), isTextErased: true };
 }
 
 function collectPatients(answers: readonly Answer<unknown>[]): Set<string> {

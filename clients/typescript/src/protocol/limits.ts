@@ -18,6 +18,11 @@ export function checkUser(value: unknown): void {
   checkPattern('user', value, USER_PATTERN);
 }
 
+/** Returns whether `value` is a device ID that the server can accept. */
+export function isDeviceId(value: unknown): boolean {
+  return typeof value === 'string' && USER_PATTERN.test(value);
+}
+
 /** Throws a `TypeError` that names `parameter` unless `value` is a valid ID or key. */
 export function checkIdentifier(parameter: string, value: unknown): void {
   checkPattern(parameter, value, IDENTIFIER_PATTERN);

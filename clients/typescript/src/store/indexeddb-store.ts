@@ -77,7 +77,9 @@ class IndexedDbStore implements Store {
     // No other call reopens the database, because its content may have changed in the meantime.
     if (this.hasReadMetadata) {
       this.database.close();
-      this.database = await openDatabase(this.database.name);
+      const { name, onclose } = this.database;
+      this.database = await openDatabase(name);
+      this.database.onclose = onclose;
       if (this.isClosed) {
         this.database.close();
       }
@@ -101,6 +103,8 @@ class IndexedDbStore implements Store {
 
   async commit(batch: WriteBatch, signal?: AbortSignal): Promise<void> {
     if (batch.isEmpty()) {
+      // This throws if the browser has closed or deleted the database.
+      this.beginTransaction('readonly');
       return;
     }
     const transaction = this.beginTransaction('readwrite');
@@ -129,6 +133,10 @@ class IndexedDbStore implements Store {
       throw error;
     }
     await awaitCompletion(transaction);
+  }
+
+  setDisconnectListener(listener: () => void): void {
+    this.database.onclose = listener;
   }
 
   async close(): Promise<void> {

@@ -65,5 +65,7 @@ export interface Store {
    */
   isErasureComplete?(): boolean;
 
+  /** Registers the function to call when the platform closes or deletes the open store. */
+  setDisconnectListener?(listener: () => void): void;
   close(): Promise<void>;
 }

@@ -48,12 +48,13 @@ export async function proveOwner(attempt: Attempt, team: string): Promise<void> 
     throw new IdentityError(undefined, identity);
   }
   // With a token, a team is removed for any former or non-member, whoever the cursor belongs to.
+  // Any member gets history_changed for a cursor whose key a restore has lost.
   const isProven =
     (await requestRemovals(attempt, team, cursor, identity)) !== undefined ||
     !(await requestPage(attempt, team, { cursor, maxBytes: MIN_PAGE_BYTES }, token)).events.some(
       (event) =>
         (event.type === 'remove' && event.scope === 'team') ||
-        (event.type === 'resync' && event.reason === 'cursor_invalid'),
+        (event.type === 'resync' && ['cursor_invalid', 'history_changed'].includes(event.reason)),
     );
   await database.transactOrDefer(({ device }) => {
     if (isProven) {

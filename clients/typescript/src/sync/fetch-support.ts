@@ -5,7 +5,8 @@ export type BodyReader = Pick<ReadableStreamDefaultReader<Uint8Array>, 'read' | 
 
 export function createRequestOptions(signal: AbortSignal): RequestInit {
   // React Native implements `cache` with a query parameter, which the server refuses.
-  return { signal, redirect: 'error', ...('cache' in Request.prototype && { cache: 'no-store' }) };
+  // With `redirect: 'error'`, Node.js 20 fails a request with a body that gets status 421.
+  return { signal, redirect: 'manual', ...('cache' in Request.prototype && { cache: 'no-store' }) };
 }
 
 /** Returns whether `response`, or each instance of that prototype, streams its body. */

@@ -17,12 +17,14 @@ export class PageWriter {
   /**
    * @param cursor the cursor of the request, and then of the last stored page
    * @param appliedMutations the writes that were acknowledged before the request
+   * @param minVersions the copies of `team` that were outdated before the request
    */
   constructor(
     private readonly attempt: Pick<Attempt, 'database' | 'listeners'>,
     private readonly team: string,
     public cursor: string | null,
     private appliedMutations: readonly QueuedMutation[],
+    private readonly minVersions: ReadonlyMap<string, number> = new Map(),
   ) {}
 
   /**
@@ -81,6 +83,7 @@ export class PageWriter {
       }
       if (!page.hasMore) {
         state.writes.resolveMissingMutations(this.team, this.appliedMutations);
+        state.replica.clearMinVersions(this.team, this.minVersions);
       }
       cursor = page.cursor;
     }

@@ -72,7 +72,13 @@ export async function pullTeam(
   const { database, listeners, transport, route } = attempt;
   const writer = await database.read(
     ({ replica, queue }) =>
-      new PageWriter(attempt, team, replica.getCursor(team), queue.listApplied()),
+      new PageWriter(
+        attempt,
+        team,
+        replica.getCursor(team),
+        queue.listApplied(),
+        replica.listOutdatedCopies(team),
+      ),
   );
   const requestCursor = writer.cursor;
   // It is read after the cursor, so it covers each removal that the cursor would confirm. After a
@@ -102,6 +108,7 @@ export async function pullTeam(
         if (outcome.type !== 'applied') {
           return outcome.type === 'stale' ? 'incomplete' : await getRemovalOutcome(attempt);
         }
+        const isHeartbeat = lastPage?.hasMore === false && page.events.length === 0;
         lastPage = page;
         listeners.emit('progress', { team, ...pull.recordPage(page) });
         // A gap that recurs in every repair must neither reset the backoff nor extend the timeout.
@@ -115,7 +122,10 @@ export async function pullTeam(
           if (hasUnconfirmedPurge || !follow) {
             return hasUnconfirmedPurge ? 'incomplete' : 'current';
           }
-          if (isErasurePending && !(await database.isErasurePending())) {
+          if (
+            (isErasurePending && !(await database.isErasurePending())) ||
+            (isHeartbeat && (await isMissingChanges(attempt, team)))
+          ) {
             return 'incomplete';
           }
         }
@@ -153,6 +163,14 @@ export async function pullTeam(
     }
     throw error;
   }
+}
+
+/** Only a new request can prove that the server has lost a change that the store expects. */
+function isMissingChanges({ database }: Attempt, team: string): Promise<boolean> {
+  return database.read(
+    ({ replica, writes }) =>
+      writes.listUndelivered(team).length > 0 || replica.listOutdatedCopies(team).size > 0,
+  );
 }
 
 /** A pull without a cursor confirms the removal of a team, at once or in a later session. */

@@ -4,6 +4,7 @@ import type { QueuedMutation } from '../local/upload-queue.js';
 import { listRecords } from '../protocol/form.js';
 import type { Attempt, AttemptOutcome } from './attempt.js';
 import { selectBatch, SizeLimit } from './size-limit.js';
+import { confirmsLoss } from '../local/write-tracker.js';
 
 /** A request thus stays below the server's limit of 5,000 entries. */
 const MIN_ENTRY_BYTES = 60;
@@ -18,51 +19,69 @@ export function createStatusSizeLimit(): SizeLimit {
 export class StatusCheck {
   /** The keys that the current pass over the queue has asked for, and whether each got `retry`. */
   private readonly requestedKeys = new Map<string, boolean>();
+  /** Those of them that then awaited the confirmation of a loss. */
+  private readonly unconfirmedKeys = new Set<string>();
   /** What that pass has yet to ask for, last first. The queue is listed again only when this is empty. */
   private remainingKeys: string[] = [];
   private retryCount = 0;
 
   constructor(private readonly size: SizeLimit) {}
 
-  /** `hasRelease` is whether a held write was applied. */
+  /** `needsPull` is whether a held write was applied, or an erasure can now be confirmed. */
   async requestNextBatch({
     database,
     transport,
     route,
-  }: Attempt): Promise<{ outcome: AttemptOutcome; hasRelease: boolean }> {
-    const mutations = await database.read((state) => this.listNextMutations(state));
+  }: Attempt): Promise<{ outcome: AttemptOutcome; needsPull: boolean }> {
+    const { mutations, unconfirmed } = await database.read((state) => {
+      const mutations = this.listNextMutations(state);
+      const unconfirmed = mutations.filter((mutation) =>
+        state.writes.awaitsLossConfirmation(mutation),
+      );
+      return { mutations, unconfirmed: new Set(unconfirmed) };
+    });
     if (mutations.length === 0) {
       this.finishPass();
-      return { outcome: 'finished', hasRelease: false };
+      return { outcome: 'finished', needsPull: false };
     }
     // IDs are ASCII, so a query has one byte for each character.
     const batch = selectBatch(mutations, this.size, (mutation) => encodeQuery(mutation).length);
     const body = `{"writes":[${batch.mutations.map(encodeQuery).join(',')}]}`;
-    const answers = await transport
+    const { answers, accessiblePatients } = await transport
       .getWriteStatuses(route.selectBaseUrl(), batch, body)
       .catch((error: unknown) => {
         this.size.recordFailure(error, batch.byteCount);
         throw error;
       });
     this.size.grow();
-    await database.transactOrDefer(({ writes }) => writes.recordStatuses(answers));
+    await database.transactOrDefer(({ writes }) =>
+      writes.recordStatuses(answers, accessiblePatients),
+    );
     for (const { mutation, result } of answers) {
       this.requestedKeys.set(mutation.key, result.status === 'retry');
+      this.unconfirmedKeys[unconfirmed.has(mutation) ? 'add' : 'delete'](mutation.key);
     }
     this.retryCount += answers.filter(({ result }) => result.status === 'retry').length;
     const hasRelease = answers.some(
       ({ mutation, result }) => mutation.result?.status === 'held' && result.status === 'applied',
     );
-    return { outcome: 'incomplete', hasRelease };
+    const hasLoss = answers.some(
+      (answer) => unconfirmed.has(answer.mutation) && confirmsLoss(answer, accessiblePatients),
+    );
+    return { outcome: 'incomplete', needsPull: hasRelease || hasLoss };
   }
 
   private listNextMutations({ queue, writes }: LocalState): QueuedMutation[] {
     const isDue = (key: string): boolean => {
       const mutation = queue.getWithRetained(key);
       const needsRetry = this.requestedKeys.get(key);
-      // A state can arrive after the request for a key.
+      if (!mutation || needsRetry !== false) {
+        return !!mutation && !needsRetry;
+      }
+      // A state or a removal can arrive after the request for a key.
       return (
-        !!mutation && (needsRetry === undefined || (!needsRetry && !!mutation.uncheckedStateCount))
+        !!mutation.uncheckedStateCount ||
+        (writes.awaitsLossConfirmation(mutation) && !this.unconfirmedKeys.has(key))
       );
     };
     const { remainingKeys } = this;
@@ -86,6 +105,7 @@ export class StatusCheck {
   private finishPass(): void {
     const error = this.retryCount > 0 && createRetryError(this.retryCount, this.requestedKeys.size);
     this.requestedKeys.clear();
+    this.unconfirmedKeys.clear();
     this.retryCount = 0;
     if (error) {
       throw error;

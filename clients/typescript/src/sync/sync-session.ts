@@ -1,3 +1,4 @@
+import { isTokenMissing } from '../errors.js';
 import { isRemoval } from '../protocol/events.js';
 import { Semaphore } from '../semaphore.js';
 import { proveOwner } from './cursor-authentication.js';
@@ -19,8 +20,10 @@ export class SyncSession {
   private readonly pulls: PullScheduler;
   private readonly pushConnections = new Semaphore(MAX_PUSH_COUNT);
   private readonly listenerRemovers: (() => void)[];
-  /** Whether a write may have been applied after the pulls began. */
+  /** Whether a write or a removal may have made the pulls so far insufficient. */
   private needsFinalPull = false;
+  /** Whether a request has lacked a valid token of the owner since the latest list of teams. */
+  private isTokenMissing = false;
 
   constructor(
     private readonly context: SyncContext,
@@ -39,6 +42,7 @@ export class SyncSession {
       }),
       context.listeners.add('requeue', () => this.notifyWrite()),
       context.listeners.add('uncheckedWrite', () => this.startStatusCheck()),
+      context.listeners.add('outdatedCopy', () => (this.needsFinalPull = true)),
     ];
   }
 
@@ -62,6 +66,10 @@ export class SyncSession {
       try {
         this.context.topology.updateTeams(await transport.listTeams(route.selectBaseUrl()));
         route.recordProgress();
+        this.isTokenMissing = false;
+      } catch (error) {
+        this.isTokenMissing ||= isTokenMissing(error);
+        throw error;
       } finally {
         // The list names the leaders, but removals get through without it, even after a 401.
         // Pulls do not wait for pushes, so that a short connection delivers the removals.
@@ -144,9 +152,25 @@ export class SyncSession {
   private startStatusCheck(): void {
     const check = new StatusCheck(this.context.statusSize);
     this.runner.startTask('status', undefined, async (attempt) => {
-      const { outcome, hasRelease } = await check.requestNextBatch(attempt);
-      this.needsFinalPull ||= hasRelease;
+      const { outcome, needsPull } = await check
+        .requestNextBatch(attempt)
+        .catch((error: unknown) => {
+          this.isTokenMissing ||= isTokenMissing(error);
+          this.eraseTextIfTokenIsMissing();
+          throw error;
+        });
+      this.needsFinalPull ||= needsPull;
       return outcome;
     });
+    this.eraseTextIfTokenIsMissing();
+  }
+
+  private eraseTextIfTokenIsMissing(): void {
+    if (this.isTokenMissing) {
+      this.runner.startTask('erase', undefined, async ({ database }) => {
+        await database.transactOrDefer(({ writes }) => writes.eraseTextWithoutToken());
+        return 'finished';
+      });
+    }
   }
 }

@@ -103,9 +103,10 @@ export class Transport {
     baseUrl: string,
     batch: RequestBatch,
     body: string,
-  ): Promise<Answer<WriteStatus>[]> {
+  ): Promise<{ answers: Answer<WriteStatus>[]; accessiblePatients: Set<string> }> {
     const request = { baseUrl, path: 'writes/status', body, uploadMillis: batch.uploadMillis };
-    const results = await readObjects(this.send(request), 'results');
+    const text = await readText(this.send(request));
+    const results = parseObjects(text, 'results');
     const statuses = results.map(({ key, ...result }, index) => {
       if (key !== batch.mutations[index]?.key || !WRITE_STATUSES.includes(result.status)) {
         throw new MalformedDataError(
@@ -114,7 +115,12 @@ export class Transport {
       }
       return result as unknown as WriteStatus;
     });
-    return pairResults(request.path, batch, statuses);
+    // Release 0.3.0 names no accessible patients.
+    const { accessiblePatients: patients } = parseObject(text);
+    return {
+      answers: pairResults(request.path, batch, statuses),
+      accessiblePatients: new Set(Array.isArray(patients) ? patients.map(String) : []),
+    };
   }
 
   async listAwaitingWrites(baseUrl: string, patient: string): Promise<AwaitingWrite[]> {
@@ -347,7 +353,10 @@ async function readObjects(
   chunks: AsyncIterable<Uint8Array>,
   name: string,
 ): Promise<Record<string, unknown>[]> {
-  const text = await readText(chunks);
+  return parseObjects(await readText(chunks), name);
+}
+
+function parseObjects(text: string, name: string): Record<string, unknown>[] {
   const elements = parseObject(text)[name];
   if (!Array.isArray(elements) || !elements.every(isPlainObject)) {
     throw new MalformedDataError(`response of length ${text.length} has no array ${name}`);

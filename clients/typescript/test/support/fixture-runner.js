@@ -100,6 +100,8 @@ class FixtureRunner {
       yield* this.recordStatuses(step.status);
     } else if (step.history) {
       await this.database.transact(({ replayer }) => replayer.recordHistory(step.history));
+    } else if (step.tokenMissing) {
+      await this.database.transact(({ writes }) => writes.eraseTextWithoutToken());
     } else if (step.identity) {
       const { outcome, ...identity } = step.identity;
       const binding = this.database.transact(({ device }) => {
@@ -189,7 +191,7 @@ class FixtureRunner {
     );
   }
 
-  async *recordStatuses({ expect, results }) {
+  async *recordStatuses({ expect, results, accessiblePatients }) {
     const mutations = await this.database.read(({ writes }) => writes.listForStatusCheck());
     const queries = mutations.map((mutation) => JSON.parse(encodeQuery(mutation)));
     yield [
@@ -197,7 +199,7 @@ class FixtureRunner {
       expect,
     ];
     await this.database.transact(({ writes }) =>
-      writes.recordStatuses(pairResults(mutations, results)),
+      writes.recordStatuses(pairResults(mutations, results), new Set(accessiblePatients)),
     );
   }
 
@@ -223,7 +225,9 @@ class FixtureRunner {
       ];
     }
     if (writes) {
-      const mutations = await this.database.read(({ queue }) => queue.listUnapplied());
+      const mutations = await this.database.read(({ queue, writes }) =>
+        writes.hideUnconfirmedText(queue.listUnapplied()),
+      );
       yield [
         mutations.map(({ key, result, operations }) => ({
           name: this.namesByKey.get(key),

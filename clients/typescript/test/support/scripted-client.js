@@ -19,11 +19,17 @@ export const DEFAULT_HANDLERS = {
         version: 9,
       })),
     }),
-  status: ({ body }) =>
-    Response.json({
-      results: JSON.parse(body).writes.map(({ key }) => ({ key, status: 'unknown' })),
-    }),
+  status: createStatusHandler({ status: 'unknown' }),
 };
+
+/** Returns a handler that answers each entry of a status call with `result`. */
+export function createStatusHandler(result, accessiblePatients = []) {
+  return ({ body }) =>
+    Response.json({
+      results: JSON.parse(body).writes.map(({ key }) => ({ key, ...result })),
+      accessiblePatients,
+    });
+}
 
 /**
  * Opens a client whose requests go to the member of `handlers` that the URL's last segment names, as

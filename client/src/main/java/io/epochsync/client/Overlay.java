@@ -62,6 +62,18 @@ final class Overlay {
     return shownWritesByKey.values();
   }
 
+  /**
+   * Returns whether the copy and the shown writes include each version up to {@code minVersion}.
+   */
+  boolean includesVersionsThrough(long minVersion) {
+    long ownVersionCount =
+        shownWritesByKey.values().stream()
+            .map(LocalWrite::result)
+            .filter(result -> result != null && result.version() <= minVersion)
+            .count();
+    return version + ownVersionCount >= minVersion;
+  }
+
   int getQueuedWriteCount() {
     return queuedWriteCount;
   }

@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * Finds the owner of a store that an earlier release left without one. A cursor is valid only for
  * the user to whom it was issued, so a pull that continues a stored cursor proves the token's user.
  *
- * <p>Any user outside a team gets its removal, whatever the cursor. That pull is therefore repeated
+ * <p>Any user outside a team gets its removal, whatever the cursor, and any member gets {@code
+ * history_changed} for a cursor whose key a restore has lost. Such a pull is therefore repeated
  * without the token, which the server answers only for a valid cursor.
  */
 final class OwnerProver extends RequestLoop {
@@ -24,7 +25,7 @@ final class OwnerProver extends RequestLoop {
   private String team = "";
   private @Nullable Identity refutedIdentity;
 
-  /** The identity that got the team's removal, and that the next pull names without a token. */
+  /** The identity that got such a page, and that the next pull names without a token. */
   private @Nullable Identity removedIdentity;
 
   OwnerProver(SyncContext context, Observer observer, List<String> nodes) {
@@ -64,7 +65,7 @@ final class OwnerProver extends RequestLoop {
     if (identity == null || page.events().stream().anyMatch(OwnerProver::refutesCursor)) {
       refuteIdentity(identity);
     } else if (removedIdentity == null
-        && page.events().stream().anyMatch(Event.RemoveTeam.class::isInstance)) {
+        && page.events().stream().anyMatch(OwnerProver::needsTokenlessPull)) {
       removedIdentity = identity;
     } else {
       context.ownership.bindStore(identity);
@@ -110,6 +111,12 @@ final class OwnerProver extends RequestLoop {
     refutedIdentity = null;
     requestGeneration = context.generation;
     retryLater(route.getBaseUrl(), problem, true);
+  }
+
+  private static boolean needsTokenlessPull(Event event) {
+    return event instanceof Event.RemoveTeam
+        || (event instanceof Event.Resync resync
+            && resync.reason() == Event.ResyncReason.HISTORY_CHANGED);
   }
 
   private static boolean refutesCursor(Event event) {

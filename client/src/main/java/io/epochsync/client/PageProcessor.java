@@ -129,7 +129,7 @@ final class PageProcessor {
     if (effects.completesRemovals() && outcome instanceof PageOutcome.Applied) {
       context.store.setLastSyncMillis(team, context.runtime.scheduler().getWallClockMillis());
     }
-    writeQueue.replayer.inspectPage(page.events(), effects.patients());
+    writeQueue.inspectPage(page.events(), effects.patients());
     if (!page.hasMore()) {
       writeQueue.finishPull(team);
     } else if (effects.clearsTeam()) {
@@ -148,6 +148,9 @@ final class PageProcessor {
     for (Event event : page.events()) {
       if (event instanceof Event.State state && state.last()) {
         writeQueue.recordState(state);
+      } else if (event instanceof Event.RemoveTeam removal
+          && removal.reason() == Event.RemoveReason.DEVICE_REVOKED) {
+        writeQueue.eraseTextOfRevokedDevice();
       }
     }
     return outcome;

@@ -66,7 +66,8 @@ final class PatientReader {
         patients.add(patient);
       }
     }
-    patients.removeIf(patient -> context.unsavedRemovals.isCopyHidden(team, patient));
+    patients.removeIf(
+        patient -> context.unsavedRemovals.isCopyHidden(team, patient) || isOutdated(patient));
     return new ArrayList<>(patients);
   }
 
@@ -125,7 +126,7 @@ final class PatientReader {
     PatientCopy copy = overlay.copy;
     // The overlay's copy is hidden only if all are, and a hidden team stays so.
     List<String> teams = listTeams(patient);
-    if (teams.isEmpty()) {
+    if (teams.isEmpty() || isOutdated(patient)) {
       return null;
     }
     RecordSet records = copy == null ? new RecordSet() : context.store.readRecords(copy);
@@ -167,7 +168,7 @@ final class PatientReader {
   }
 
   /** Returns whether the patient of {@code write} has no copy, and no resync can bring it back. */
-  boolean isPatientLost(LocalWrite write) {
+  boolean isCopyMissing(LocalWrite write) {
     return !write.isAwaitingResync()
         && context.store.getCopies(write.mutation().patient()).isEmpty();
   }
@@ -186,19 +187,33 @@ final class PatientReader {
         .collect(Collectors.toList());
   }
 
-  /** Returns {@code write} as it will be stored once the unsaved removals are saved. */
-  private LocalWrite excludeHiddenData(LocalWrite write) {
-    if (context.unsavedRemovals.isEmpty()) {
-      return write;
-    }
+  /**
+   * Returns {@code write} without purged data, and without its operations if the server has them
+   * too and each copy of its patient is removed.
+   */
+  LocalWrite excludeHiddenData(LocalWrite write) {
     String patient = write.mutation().patient();
     List<PatientCopy> copies = context.store.getCopies(patient);
-    boolean isLost =
-        !copies.isEmpty()
+    // Release 0.1.0 kept and showed the text of a lost patient's write. A sync erases it.
+    boolean isRemoved =
+        write.isHeldOrDiscarded()
+            && (write.mutation().after() != null || !copies.isEmpty())
             && copies.stream()
                 .allMatch(copy -> context.unsavedRemovals.isCopyHidden(copy.getTeam(), patient));
-    return excludePurgedData(
-        isLost && write.isHeldOrDiscarded() ? write.withoutOperations() : write);
+    return excludePurgedData(isRemoved ? write.withoutOperations() : write);
+  }
+
+  /** Returns whether the view would lack a change that a removed or hidden copy has shown. */
+  private boolean isOutdated(String patient) {
+    long minVersion =
+        context.store.getCopies(patient).stream()
+            .mapToLong(PatientCopy::getMinVersion)
+            .max()
+            .orElse(0);
+    PatientCopy copy = findNewestCopy(patient);
+    return copy != null
+        && copy.getVersion() < minVersion
+        && !getOverlay(patient).includesVersionsThrough(minVersion);
   }
 
   private boolean isVisible(String team, String patient) {

@@ -1,14 +1,17 @@
 package io.epochsync.client;
 
 import io.epochsync.client.store.LocalWrite;
+import io.epochsync.client.store.PatientCopy;
 import io.epochsync.client.store.WriteTable;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 
 /**
  * Keeps the applied writes that a copy includes, so that a replay can supply them after a restore.
- * They are erased with their patient or records. Its methods run inside a transaction.
+ * They are erased by a purge, by expiry, and when the loss of their patient is confirmed. Its
+ * methods run inside a transaction.
  */
 record RetainedWrites(SyncContext context, PatientReader patientReader) {
   private static final long RETENTION_MILLIS = TimeUnit.HOURS.toMillis(72);
@@ -17,11 +20,11 @@ record RetainedWrites(SyncContext context, PatientReader patientReader) {
   /** Retains the applied {@code write}, or deletes it if it could not be replayed. */
   void retainWrite(LocalWrite write) {
     WriteTable writes = context.store.getWrites();
-    if (write.mutation().operations().isEmpty() || patientReader.isPatientLost(write)) {
+    if (write.mutation().operations().isEmpty()) {
       writes.deleteWrite(write);
       writes.requestErasure();
     } else {
-      writes.putWrite(markRetained(write));
+      writes.putWrite(markRetained(write.markCreationObsolete()));
     }
   }
 
@@ -31,9 +34,9 @@ record RetainedWrites(SyncContext context, PatientReader patientReader) {
         : write.withReplay(write.replay().markRetained(getNowMillis()));
   }
 
-  /** Erases what the device may no longer keep of the patient's writes. */
+  /** Erases the purged data from the patient's writes. */
   void reconcilePatient(String patient) {
-    if (context.store.getCopies(patient).isEmpty()
+    if (context.store.isPatientPurged(patient)
         || !context.store.getPurgedRecords(patient).isEmpty()) {
       context
           .store
@@ -46,7 +49,7 @@ record RetainedWrites(SyncContext context, PatientReader patientReader) {
   /** Replaces the retained write {@code stored} by what the device may keep of {@code updated}. */
   void replaceWrite(LocalWrite stored, LocalWrite updated) {
     LocalWrite write = patientReader.excludePurgedData(updated);
-    if (!write.equals(stored) || patientReader.isPatientLost(write)) {
+    if (!write.equals(stored)) {
       retainWrite(write);
     }
     if (!write.mutation().operations().equals(stored.mutation().operations())) {
@@ -60,8 +63,7 @@ record RetainedWrites(SyncContext context, PatientReader patientReader) {
     int excessCount = writes.getRetainedWrites().size() - MAX_COUNT;
     List<LocalWrite> expired = new ArrayList<>();
     for (LocalWrite write : writes.getRetainedWrites()) {
-      if (excessCount-- <= 0
-          && Math.abs(getNowMillis() - write.replay().retainedAtMillis()) <= RETENTION_MILLIS) {
+      if (excessCount-- <= 0 && !isExpired(write)) {
         break;
       }
       if (context.store.getCopies(write.mutation().patient()).stream()
@@ -70,6 +72,30 @@ record RetainedWrites(SyncContext context, PatientReader patientReader) {
       }
     }
     expired.forEach(writes::deleteWrite);
+  }
+
+  boolean isExpired(LocalWrite write) {
+    return Math.abs(getNowMillis() - write.replay().retainedAtMillis()) > RETENTION_MILLIS;
+  }
+
+  /**
+   * Ends the retention of the patient's writes that no copy includes any more, so that views show
+   * them again, and returns them.
+   */
+  List<LocalWrite> reopenWrites(String patient) {
+    WriteTable writes = context.store.getWrites();
+    List<LocalWrite> reopened = new ArrayList<>();
+    for (LocalWrite write : writes.listRetainedWrites(patient)) {
+      long version = Objects.requireNonNull(write.result()).version();
+      List<PatientCopy> copies = context.store.getCopies(patient);
+      if (write.replay().ownsVersion()
+          && !copies.isEmpty()
+          && copies.stream().allMatch(copy -> copy.getVersion() < version)) {
+        reopened.add(write.withReplay(write.replay().markAnswered(true)));
+      }
+    }
+    reopened.forEach(writes::putWrite);
+    return reopened;
   }
 
   private long getNowMillis() {

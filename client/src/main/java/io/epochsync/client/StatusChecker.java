@@ -5,7 +5,6 @@ import io.epochsync.client.wire.Problem;
 import io.epochsync.client.wire.RequestEncoder;
 import io.epochsync.client.wire.ResponseDecoder;
 import io.epochsync.client.wire.WriteStatus;
-import io.epochsync.protocol.MutationResult;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -25,11 +24,12 @@ final class StatusChecker extends BatchLoop {
     this.writeQueue = writeQueue;
   }
 
-  /** The unfinished syncs wait for this round too if a state has lacked a write's record. */
+  /** The unfinished syncs wait for this round too if it can erase or replay a write. */
   void requestRound() {
     isRoundRequested = true;
-    if (context.store.getWrites().listUncheckedWrites().stream()
-        .anyMatch(write -> write.purgeCheck().stateCount() > 0)) {
+    if (writeQueue.hasUnconfirmedLoss()
+        || context.store.getWrites().listUncheckedWrites().stream()
+            .anyMatch(write -> write.purgeCheck().stateCount() > 0)) {
       settledGeneration = 0;
     }
   }
@@ -59,13 +59,12 @@ final class StatusChecker extends BatchLoop {
   @Override
   void handleResults(String baseUrl, byte[] body) {
     List<WriteStatus> statuses = ResponseDecoder.decodeStatuses(body, batch.size());
-    writeQueue.storeStatuses(batch, statuses);
+    writeQueue.storeStatuses(batch, statuses, ResponseDecoder.decodeAccessiblePatients(body));
     int retryCount = 0;
     for (int index = 0; index < batch.size(); index++) {
       long sequence = batch.get(index).sequence();
-      MutationResult result = statuses.get(index).result();
       uncheckedSequences.remove(sequence);
-      if (result != null && result.status() == MutationResult.Status.RETRY) {
+      if (statuses.get(index).needsRetry()) {
         // At the end of the round, it does not delay the other writes.
         uncheckedSequences.add(sequence);
         retryCount++;

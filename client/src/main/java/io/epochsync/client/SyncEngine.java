@@ -51,6 +51,7 @@ final class SyncEngine implements RequestLoop.Observer {
   private final WriteQueue writeQueue;
   private final PageProcessor pageProcessor;
   private final Maintenance maintenance;
+  private final OutdatedCopies outdatedCopies;
   private final TeamDirectory directory;
   private final OwnerProver ownerProver;
   private final StatusChecker statusChecker;
@@ -61,6 +62,9 @@ final class SyncEngine implements RequestLoop.Observer {
   private long requiredDirectoryGeneration;
   private boolean hasDirectoryFailed;
 
+  /** Whether a request has lacked a valid token of the owner since the latest list of teams. */
+  private boolean isTokenMissing;
+
   SyncEngine(
       SyncContext context,
       WriteQueue writeQueue,
@@ -70,6 +74,7 @@ final class SyncEngine implements RequestLoop.Observer {
     this.writeQueue = writeQueue;
     this.pageProcessor = pageProcessor;
     maintenance = new Maintenance(context, patientReader, pageProcessor);
+    outdatedCopies = new OutdatedCopies(context);
     directory = new TeamDirectory(context, this, this::handleTeamList);
     ownerProver = new OwnerProver(context, this, directory.getReplicas(NO_TEAM));
     statusChecker = new StatusChecker(context, this, directory.getReplicas(NO_TEAM), writeQueue);
@@ -181,6 +186,7 @@ final class SyncEngine implements RequestLoop.Observer {
       return;
     }
     hasDirectoryFailed |= source instanceof TeamDirectory;
+    isTokenMissing |= problem.isTokenMissing();
     for (Sync sync : syncs) {
       sync.lastProblem = problem;
       if (isPermanent) {
@@ -231,6 +237,14 @@ final class SyncEngine implements RequestLoop.Observer {
       statusChecker.requestRound();
     }
     statusChecker.poll();
+    if (isTokenMissing) {
+      updateStorage(writeQueue::eraseTextWithoutToken);
+    }
+    boolean hasOutdatedCopy = outdatedCopies.takePullRequest();
+    if (writeQueue.takePullRequest() || hasOutdatedCopy) {
+      context.generation++;
+      syncs.forEach(sync -> sync.pullGeneration = Long.MAX_VALUE);
+    }
     for (Sync sync : syncs) {
       if (hasUploads(sync)) {
         // A write can be queued again after a restore.
@@ -244,7 +258,8 @@ final class SyncEngine implements RequestLoop.Observer {
     long currentGeneration = findOldestGeneration(puller -> puller.currentGeneration);
     if (directory.settledGeneration > 0) {
       updateStorage(() -> writeQueue.settleWrites(currentGeneration));
-      if (addRequeuedUploads()) {
+      updateStorage(() -> outdatedCopies.settleCopies(currentGeneration));
+      if (addRequeuedUploads() || writeQueue.hasStatusRequest()) {
         advanceRequests();
         return;
       }
@@ -310,6 +325,7 @@ final class SyncEngine implements RequestLoop.Observer {
 
   /** A following client uses each periodic list for the checks that a sync would make. */
   private void handleTeamList(List<String> teams) {
+    isTokenMissing = false;
     updateTeams(teams);
     if (syncs.isEmpty()) {
       statusChecker.requestRound();

@@ -1,34 +1,51 @@
 package io.epochsync.client;
 
+import io.epochsync.client.replica.RecordSet;
 import io.epochsync.client.store.LocalStore;
 import io.epochsync.client.store.LocalWrite;
 import io.epochsync.client.store.PurgeCheck;
 import io.epochsync.client.store.WriteTable;
 import io.epochsync.protocol.Event;
+import io.epochsync.protocol.MutationResult;
 import io.epochsync.protocol.MutationResult.Status;
-import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 
 /**
  * Sets the {@link PurgeCheck} of writes. A state names no purged record, so a write to a record
- * that a state lacks needs a status call. Its methods run inside a transaction.
+ * that a state lacks needs a status call. So does an applied write that a state should include and
+ * does not show, because a restore may have lost it. Its methods run inside a transaction.
  */
 record UncheckedWrites(LocalStore store) {
-  /** Marks the writes to records that the chunk {@code state} lacks. Returns whether any exists. */
+  /** Marks the writes that the chunk {@code state} does not match. Returns whether any exists. */
   boolean recordState(Event.State state) {
     List<LocalWrite> writes = store.getWrites().listWritesWithRetained(state.patient());
     if (writes.isEmpty()) {
       return false;
     }
-    Set<String> records = new HashSet<>(state.records().listRecords());
-    writes.removeIf(write -> records.containsAll(write.listRecords()));
-    for (LocalWrite write : writes) {
-      store.getWrites().putWrite(write.withStateCount(write.purgeCheck().stateCount() + 1));
-    }
+    RecordSet records = new RecordSet();
+    records.apply(state.records());
+    Map<String, Map<String, String>> values = records.toJsonValues();
+    writes.removeIf(
+        write -> {
+          MutationResult result = write.result();
+          boolean isIncluded =
+              result != null
+                  && result.status() == Status.APPLIED
+                  && result.version() <= state.version();
+          return isIncluded
+              ? WriteMatcher.isReflectedIn(values, write.mutation().operations())
+              : values.keySet().containsAll(write.listRecords());
+        });
+    writes.forEach(this::markUnchecked);
     return !writes.isEmpty();
+  }
+
+  void markUnchecked(LocalWrite write) {
+    store.getWrites().putWrite(write.withStateCount(write.purgeCheck().stateCount() + 1));
   }
 
   /**

@@ -5,6 +5,7 @@ import io.epochsync.client.store.LocalWrite;
 import io.epochsync.client.store.PatientCopy;
 import io.epochsync.client.store.PurgeCheck;
 import io.epochsync.client.store.ReplayState;
+import io.epochsync.client.store.WriteTable;
 import io.epochsync.client.wire.WriteStatus;
 import io.epochsync.protocol.Event;
 import io.epochsync.protocol.Mutation;
@@ -19,6 +20,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +37,8 @@ import org.jspecify.annotations.Nullable;
  *   <li>An applied or held write that a restore has lost is queued again; see {@link
  *       WriteReplayer}.
  *   <li>No write keeps an operation on a patient or record that is known to be purged.
- *   <li>A held or discarded write keeps no operation once the device has lost its patient.
+ *   <li>An applied, held or discarded write keeps no operation once the server has confirmed the
+ *       loss of its patient. A removal does not, because another team can be about to deliver it.
  * </ul>
  */
 final class WriteQueue {
@@ -55,6 +59,7 @@ final class WriteQueue {
 
   private long lastSequence;
   private boolean isStatusRequested;
+  private boolean isPullRequested;
 
   WriteQueue(SyncContext context, PatientReader patientReader) {
     this.context = context;
@@ -68,6 +73,7 @@ final class WriteQueue {
     retainedWrites = new RetainedWrites(context, patientReader);
     uncheckedWrites = new UncheckedWrites(store);
     lastSequence = store.getWrites().getLastSequence();
+    store.getWrites().getRetainedWrites().forEach(tracker::recordResult);
     for (LocalWrite write : store.getWrites().listWrites()) {
       if (write.hasStatus(Status.APPLIED)) {
         appliedGenerations.put(write.sequence(), context.generation);
@@ -165,9 +171,7 @@ final class WriteQueue {
   /** Returns the writes whose outcome, or the purge of whose text, no page will report. */
   List<LocalWrite> listWritesToCheck() {
     List<LocalWrite> writes = store.getWrites().listWrites();
-    store.getWrites().listUncheckedWrites().stream()
-        .filter(LocalWrite::isRetained)
-        .forEach(writes::add);
+    writes.addAll(store.getWrites().getRetainedWrites());
     writes.removeIf(write -> !needsStatusCheck(write));
     return writes;
   }
@@ -179,24 +183,50 @@ final class WriteQueue {
     return wasRequested;
   }
 
+  boolean hasStatusRequest() {
+    return isStatusRequested;
+  }
+
+  /** Returns whether text was erased since the last call, so that a pull can confirm more. */
+  boolean takePullRequest() {
+    boolean wasRequested = isPullRequested;
+    isPullRequested = false;
+    return wasRequested;
+  }
+
   /** Stores the response to a status call for {@code batch}. */
-  void storeStatuses(List<LocalWrite> batch, List<WriteStatus> statuses) {
+  void storeStatuses(
+      List<LocalWrite> batch, List<WriteStatus> statuses, Set<String> accessiblePatients) {
     history.startReplayIfDue();
     Set<String> patients = new LinkedHashSet<>();
     Set<Long> lostSequences = new HashSet<>();
+    Set<String> restoredPatients = new HashSet<>();
     store.runUpdate(
         () -> {
           for (int index = 0; index < batch.size(); index++) {
             LocalWrite write = batch.get(index);
-            boolean isLost = write.hasStatus(Status.HELD) && statuses.get(index).result() == null;
-            if (isLost) {
+            WriteStatus status = statuses.get(index);
+            String patient = write.mutation().patient();
+            boolean isApplied = write.hasStatus(Status.APPLIED);
+            boolean isLost =
+                status.result() == null
+                    && (isApplied ? replayer.isLostIfUnknown(write) : write.hasStatus(Status.HELD));
+            if (isLost && isApplied) {
+              restoredPatients.add(patient);
+            } else if (isLost) {
               lostSequences.add(write.sequence());
             }
-            if (storeStatus(write, statuses.get(index))
+            boolean confirmsLoss =
+                !isLost
+                    && !write.isQueued()
+                    && !status.needsRetry()
+                    && !accessiblePatients.contains(patient);
+            if (storeStatus(write, status, confirmsLoss)
                 || (isLost && !write.listRecords().isEmpty())) {
-              patients.add(write.mutation().patient());
+              patients.add(patient);
             }
           }
+          replayer.replayPatients(restoredPatients);
           for (String patient : patients) {
             storeDependencyVersions(patient);
             replayer.requeueWrites(
@@ -207,17 +237,59 @@ final class WriteQueue {
     context.notifyPatientsChanged(patients);
   }
 
+  /** Checks the applied writes against the changes of a page, inside the page's transaction. */
+  void inspectPage(List<Event> events, Set<String> pagePatients) {
+    replayer.inspectPage(
+        events,
+        pagePatients,
+        write -> {
+          uncheckedWrites.markUnchecked(write);
+          isStatusRequested = true;
+        });
+  }
+
   /** Updates the patient's writes after a page, inside the page's transaction. */
   void reconcileWrites(String patient) {
-    retainedWrites.reconcilePatient(patient);
+    reconcileRetainedWrites(patient);
     for (LocalWrite write : store.getWrites().listWrites(patient)) {
-      if (write.hasStatus(Status.APPLIED) && patientReader.isPatientLost(write)) {
-        finishAppliedWrite(write);
+      if (write.hasStatus(Status.APPLIED) && patientReader.isCopyMissing(write)) {
+        replaceWrite(write, retainedWrites.markRetained(write));
       } else {
         LocalWrite updated = write.markCreationObsolete();
         replaceWrite(write, updated);
         isStatusRequested |= !hasCopy(updated) && needsStatusCheck(updated);
       }
+    }
+  }
+
+  /** Returns whether a patient without a copy has a write whose text the server has too. */
+  boolean hasUnconfirmedLoss() {
+    return !listUnconfirmedWrites().isEmpty();
+  }
+
+  /** Erases the text that awaits the confirmation of a loss, inside a page's transaction. */
+  void eraseTextOfRevokedDevice() {
+    listUnconfirmedWrites().forEach(this::eraseOperations);
+  }
+
+  /**
+   * Without a token, no status call can confirm a loss or report a purge. Only the applied writes
+   * then wait for one, until they expire.
+   */
+  void eraseTextWithoutToken() {
+    List<LocalWrite> writes = listUnconfirmedWrites();
+    writes.removeIf(write -> write.isRetained() && !retainedWrites.isExpired(write));
+    if (!writes.isEmpty()) {
+      history.startReplayIfDue();
+      store.runUpdate(
+          () -> {
+            for (LocalWrite write : writes) {
+              // The replay may have queued it again.
+              if (write.equals(store.getWrites().getWriteOrRetained(write.sequence()))) {
+                eraseOperations(write);
+              }
+            }
+          });
     }
   }
 
@@ -234,7 +306,9 @@ final class WriteQueue {
 
   /** Returns whether a write has text whose purge no pull would report. */
   boolean hasUncheckedText() {
-    return !store.getWrites().listUncheckedWrites().isEmpty() || hasTextOfMissingPatients();
+    return !store.getWrites().listUncheckedWrites().isEmpty()
+        || hasUnconfirmedLoss()
+        || hasTextOfMissingPatients();
   }
 
   private boolean hasTextOfMissingPatients() {
@@ -257,7 +331,7 @@ final class WriteQueue {
       if (store.getWrites().listWrites(patient).stream().noneMatch(this::isAdmissionToStoredTeam)) {
         reconcileWrites(patient);
       } else {
-        retainedWrites.reconcilePatient(patient);
+        reconcileRetainedWrites(patient);
       }
     }
     retainedWrites.expireWrites(team);
@@ -341,6 +415,34 @@ final class WriteQueue {
     }
   }
 
+  private void reconcileRetainedWrites(String patient) {
+    retainedWrites.reconcilePatient(patient);
+    for (LocalWrite write : retainedWrites.reopenWrites(patient)) {
+      store.runAfterCommit(() -> appliedGenerations.put(write.sequence(), context.generation));
+    }
+    isStatusRequested |=
+        store.getWrites().getRetainedPatients().contains(patient)
+            && store.getCopies(patient).isEmpty();
+  }
+
+  /**
+   * Returns the retained, held and discarded writes that have text but no copy of their patient.
+   */
+  private List<LocalWrite> listUnconfirmedWrites() {
+    WriteTable writes = store.getWrites();
+    return Stream.concat(writes.getPatients().stream(), writes.getRetainedPatients().stream())
+        .filter(patient -> store.getCopies(patient).isEmpty())
+        .distinct()
+        .flatMap(patient -> writes.listWritesWithRetained(patient).stream())
+        .filter(write -> write.isRetained() || write.isHeldOrDiscarded())
+        .filter(write -> !write.mutation().operations().isEmpty())
+        .collect(Collectors.toList());
+  }
+
+  private void eraseOperations(LocalWrite write) {
+    replaceWrite(write, write.withoutOperations());
+  }
+
   private boolean isAdmissionToStoredTeam(LocalWrite write) {
     String team = write.getAdmissionTeam();
     return team != null && store.listTeams().contains(team);
@@ -350,6 +452,9 @@ final class WriteQueue {
     if (write.purgeCheck().stateCount() > 0) {
       return true;
     }
+    if (write.isRetained()) {
+      return patientReader.isCopyMissing(write);
+    }
     if (write.isQueued()) {
       return !hasCopy(write) && !isAdmissionToStoredTeam(write);
     }
@@ -358,7 +463,7 @@ final class WriteQueue {
   }
 
   /** Returns whether {@code status}, which answers a call for {@code requested}, changed it. */
-  private boolean storeStatus(LocalWrite requested, WriteStatus status) {
+  private boolean storeStatus(LocalWrite requested, WriteStatus status, boolean confirmsLoss) {
     LocalWrite write = store.getWrites().getWriteOrRetained(requested.sequence());
     if (write == null) {
       return false;
@@ -379,11 +484,17 @@ final class WriteQueue {
         updated = write.withResult(result);
       }
     }
-    if ((result == null || result.status() != Status.RETRY)
+    if (!status.needsRetry()
         && write.purgeCheck().stateCount() == requested.purgeCheck().stateCount()) {
       updated = updated.withStateCount(0);
     }
     updated = excludeReportedPurges(updated, result, status.purgedRecords());
+    if (confirmsLoss
+        && !hasCopy(write)
+        && (updated.hasStatus(Status.APPLIED) || updated.isHeldOrDiscarded())) {
+      updated = updated.withoutOperations();
+      isPullRequested |= !write.mutation().operations().isEmpty();
+    }
     if (write.isRetained()) {
       retainedWrites.replaceWrite(write, updated);
       return false;
@@ -419,22 +530,31 @@ final class WriteQueue {
     }
     MutationResult result = write.result();
     if (result != null && !hasOutcome(stored, result)) {
+      LocalWrite reported = patientReader.excludeHiddenData(write);
       store.runAfterCommit(
-          () -> context.notifyListeners(listener -> listener.onWriteResolved(write)));
+          () -> context.notifyListeners(listener -> listener.onWriteResolved(reported)));
     }
     return true;
   }
 
   private void finishAppliedWrite(LocalWrite write) {
     retainedWrites.retainWrite(write);
-    store.runAfterCommit(() -> appliedGenerations.remove(write.sequence()));
+    boolean needsConfirmation =
+        !write.mutation().operations().isEmpty() && patientReader.isCopyMissing(write);
+    store.runAfterCommit(
+        () -> {
+          appliedGenerations.remove(write.sequence());
+          isStatusRequested |= needsConfirmation;
+        });
   }
 
-  /** Returns whether {@code write} has text that the server has too, of a patient that is lost. */
+  /**
+   * Returns whether {@code write} has text although its result confirms the loss of its patient.
+   */
   private boolean mustEraseOperations(LocalWrite write) {
-    return write.isHeldOrDiscarded()
+    return (write.hasReason(Reason.ACCESS_REVOKED) || write.hasReason(Reason.DEVICE_REVOKED))
         && !write.mutation().operations().isEmpty()
-        && patientReader.isPatientLost(write);
+        && patientReader.isCopyMissing(write);
   }
 
   /** Returns whether an open stream might never deliver the page that includes the write. */

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -25,6 +26,8 @@ import java.util.function.Predicate;
  * ones. Except for {@link #takeRequeuedWrites}, its methods run inside a transaction.
  */
 final class WriteReplayer {
+  private static final long KEY_RETENTION_MILLIS = TimeUnit.DAYS.toMillis(14);
+
   private final SyncContext context;
   private final DependencyTracker tracker;
   private final Consumer<LocalWrite> requeueListener;
@@ -48,12 +51,27 @@ final class WriteReplayer {
     return writes;
   }
 
+  /**
+   * Returns whether the applied {@code write} is lost if the server does not know its key. The
+   * server may have forgotten an older one.
+   */
+  boolean isLostIfUnknown(LocalWrite write) {
+    long ageMillis =
+        context.runtime.scheduler().getWallClockMillis()
+            - MutationFactory.getKeyMillis(write.mutation().key());
+    return !wasReplayed(write) && ageMillis < KEY_RETENTION_MILLIS;
+  }
+
   boolean wasReplayed(LocalWrite write) {
     return replayedKeys.contains(write.mutation().key());
   }
 
-  /** Replays the patients of which {@code events} show that the server has lost a write. */
-  void inspectPage(List<Event> events, Set<String> pagePatients) {
+  /**
+   * Replays the patients of which {@code events} show that the server has lost a write. Passes a
+   * write to {@code mismatchConsumer} if only a status call can tell.
+   */
+  void inspectPage(
+      List<Event> events, Set<String> pagePatients, Consumer<LocalWrite> mismatchConsumer) {
     Map<String, List<Event.Change>> changesByPatient = new HashMap<>();
     for (Event event : events) {
       if (event instanceof Event.Resync resync
@@ -65,7 +83,9 @@ final class WriteReplayer {
         changesByPatient.computeIfAbsent(change.patient(), unused -> new ArrayList<>()).add(change);
       }
     }
-    changesByPatient.entrySet().removeIf(entry -> !replacesWrite(entry.getKey(), entry.getValue()));
+    changesByPatient
+        .entrySet()
+        .removeIf(entry -> !replacesWrite(entry.getKey(), entry.getValue(), mismatchConsumer));
     replayPatients(changesByPatient.keySet());
   }
 
@@ -140,7 +160,8 @@ final class WriteReplayer {
   }
 
   /** Returns whether one of {@code changes} has the version of an applied write but is another. */
-  private boolean replacesWrite(String patient, List<Event.Change> changes) {
+  private boolean replacesWrite(
+      String patient, List<Event.Change> changes, Consumer<LocalWrite> mismatchConsumer) {
     Map<Long, LocalWrite> writesByVersion = new HashMap<>();
     for (LocalWrite write : context.store.getWrites().listWrites(patient)) {
       MutationResult result = write.result();
@@ -148,12 +169,16 @@ final class WriteReplayer {
         writesByVersion.put(result.version(), write);
       }
     }
-    return changes.stream()
-        .anyMatch(
-            change -> {
-              LocalWrite write = writesByVersion.get(change.version());
-              return write != null && !canBeChangeOf(change, write);
-            });
+    for (Event.Change change : changes) {
+      LocalWrite write = writesByVersion.get(change.version());
+      if (write != null && !canBeChangeOf(change, write)) {
+        return true;
+      } else if (write != null
+          && !WriteMatcher.hasSameOperations(change.operations(), write.mutation().operations())) {
+        mismatchConsumer.accept(write.withReplay(write.replay().markAnswered(false)));
+      }
+    }
+    return false;
   }
 
   /** A change has no key, and its operations can be fewer than its mutation's. */

@@ -95,6 +95,10 @@ final class DependencyTest extends ScriptedClientTest {
     transport
         .getOpen(PULL)
         .respond(createPage("c2", Pages.createState("p1", 7, Operation.create("chart"))));
+    transport
+        .getOpen(STATUS)
+        .respond(
+            200, "{'results':[{'status':'applied','version':6},{'status':'applied','version':7}]}");
     assertSucceeded(sync);
     assertThat(storage.load().writes()).hasSize(2).allMatch(LocalWrite::isRetained);
   }

@@ -139,6 +139,7 @@ final class FixtureTest {
       case "push" -> pushWrites(argument);
       case "history" -> client.queue.history.recordResponse(argument.asText());
       case "status" -> checkStatuses(argument);
+      case "tokenMissing" -> client.queue.eraseTextWithoutToken();
       case "identity" ->
           assertRefusedAsExpected(
               argument,
@@ -146,7 +147,7 @@ final class FixtureTest {
               () ->
                   client.context.ownership.requireOwner(
                       new Identity(
-                          argument.get("user").asText(), argument.get("device").asText())));
+                          argument.get("user").asText(), argument.get("device").textValue())));
       case "wipe" ->
           assertRefusedAsExpected(argument, Problem.UNSENT_WRITES, () -> wipeStore(argument));
       case "shiftClockMillis" -> scheduler.shiftWallClock(argument.asLong());
@@ -253,8 +254,11 @@ final class FixtureTest {
     List<LocalWrite> batch = client.queue.listWritesToCheck();
     assertRequestEntries(
         JSON.readTree(RequestEncoder.encodeStatusCall(batch)).get("writes"), step.get("expect"));
+    byte[] body = JSON.writeValueAsBytes(step);
     client.queue.storeStatuses(
-        batch, ResponseDecoder.decodeStatuses(JSON.writeValueAsBytes(step), batch.size()));
+        batch,
+        ResponseDecoder.decodeStatuses(body, batch.size()),
+        ResponseDecoder.decodeAccessiblePatients(body));
   }
 
   private void wipeStore(JsonNode step) {

@@ -35,11 +35,7 @@ final class ReplayTest extends ScriptedClientTest {
 
   @Test
   void syncWaitsForAStatusCallThatFollowsTheLastState() {
-    startFollowing();
-    writePulse(70);
-    transport.getOpen(PUSH).respond(200, APPLIED);
-    transport.getOpen(PULL).streamPage(createPage("c2", createPulseChange(4, 70)));
-    client.stopFollowing();
+    retainWrite();
     CompletableFuture<Void> sync = startSync();
     transport
         .getOpen(PULL)
@@ -57,6 +53,66 @@ final class ReplayTest extends ScriptedClientTest {
 
     assertSucceeded(sync);
     assertThat(storage.load().writes()).isEmpty();
+  }
+
+  @Test
+  void syncErasesWriteOfLostPatientAndConfirmsTheRemoval() {
+    retainWrite();
+    CompletableFuture<Void> sync = startSync();
+    transport.getOpen(PULL).respond(createPage("c3", createRemoval("p1")));
+    scheduler.advance(0);
+    assertThat(sync).isNotDone();
+    assertThat(storage.load().writes()).hasSize(1);
+
+    transport.getOpen(STATUS).respond(200, APPLIED);
+
+    assertThat(storage.load().writes()).isEmpty();
+    assertThat(transport.getOpen(PULL).getBody()).contains("c3").doesNotContain("isErasurePending");
+    transport.getOpen(PULL).respond(createPage("c3"));
+    assertSucceeded(sync);
+  }
+
+  @Test
+  void removalWithoutTokenErasesHeldWriteAndKeepsRetainedOne() {
+    retainWrite();
+    startFollowing();
+    writePulse(71);
+    transport.getOpen(PUSH).respond(200, "{'results':[{'status':'held','reason':'conflict'}]}");
+    client.stopFollowing();
+
+    client.startFollowing();
+    transport.getOpen(TEAMS).respond(401, "{'code':'unauthenticated'}");
+    transport.getOpen(PULL).respond(new Page(List.of(Pages.INITIAL_SYNC), "c3", true));
+
+    assertThat(storage.load().writes())
+        .extracting(write -> write.listRecords().size())
+        .containsExactly(1, 0);
+  }
+
+  @Test
+  void olderCopyIsShownIfALaterPullLacksTheRemovedVersion() {
+    CompletableFuture<Void> sync = client.sync(Duration.ofMinutes(1));
+    transport
+        .getOpen(TEAMS)
+        .respond(200, "{'teams':[{'team':'north','replicas':[]},{'team':'south','replicas':[]}]}");
+    transport.getOpen("/south/pull").respond(createPage("s1", INITIAL_SYNC, createState("p1", 2)));
+    transport.getOpen(PULL).respond(createPage("c2", createRemoval("p1")));
+    assertThat(client.getPatient("p1")).isEmpty();
+    assertThat(client.listPatients("south")).isEmpty();
+
+    transport.getOpen(PULL).respond(createPage("c2"));
+    transport.getOpen("/south/pull").respond(createPage("s1"));
+
+    assertSucceeded(sync);
+    assertThat(client.getPatient("p1").orElseThrow().version().getNumber()).isEqualTo(2);
+  }
+
+  private void retainWrite() {
+    startFollowing();
+    writePulse(70);
+    transport.getOpen(PUSH).respond(200, APPLIED);
+    transport.getOpen(PULL).streamPage(createPage("c2", createPulseChange(4, 70)));
+    client.stopFollowing();
   }
 
   @Test

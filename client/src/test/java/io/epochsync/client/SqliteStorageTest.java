@@ -13,6 +13,7 @@ import io.epochsync.client.store.Identity;
 import io.epochsync.client.store.Storage;
 import io.epochsync.client.store.StorageException;
 import io.epochsync.client.store.WriteTable;
+import io.epochsync.client.wire.WriteStatus;
 import io.epochsync.protocol.Event;
 import io.epochsync.protocol.Field;
 import io.epochsync.protocol.MutationResult;
@@ -28,6 +29,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -136,7 +138,20 @@ final class SqliteStorageTest {
     long sequence = client.queue.enqueue(Edit.of("p5", createMarker("p5", "held", 1))).sequence();
     client.queue.storeResults(
         Map.of(sequence, MutationResult.refused(MutationResult.Reason.CONFLICT)));
-    assertErased("<p5 held>", new Event.RemovePatient("p5", Event.RemoveReason.ACCESS_REVOKED));
+    client.applyPage(
+        "north",
+        createPage("lost", new Event.RemovePatient("p5", Event.RemoveReason.ACCESS_REVOKED)));
+    client.context.storage.completeErasure();
+    assertThat(containsMarker("<p5 held>")).isTrue();
+
+    client.queue.storeStatuses(
+        client.listWrites(),
+        List.of(new WriteStatus(MutationResult.refused(MutationResult.Reason.CONFLICT), List.of())),
+        Set.of());
+    client.context.storage.completeErasure();
+
+    assertThat(containsMarker("<p5 held>")).isFalse();
+    assertThat(containsMarker("<p0 r1>")).isTrue();
   }
 
   @Test

@@ -44,6 +44,7 @@ final class SyncClientTest extends ScriptedClientTest {
     transport.getOpen(PULL).respond(new Page(List.of(Pages.INITIAL_SYNC), "c2", true));
     assertThat(transport.getOpen(PULL).getBody()).contains("isErasurePending");
     transport.getOpen(PULL).respond(createPage("c3"));
+    transport.getOpen(STATUS).respond(200, "{'results':[{'status':'held','reason':'conflict'}]}");
     measureDelayMillis(PULL);
     assertThat(transport.getOpen(PULL).getBody()).doesNotContain("isErasurePending");
   }

@@ -54,6 +54,15 @@ final class UnownedStoreTest extends ExtractedStoreTest {
   }
 
   @Test
+  void historyChangeProvesNoOwner() {
+    token = createToken("nurse-2", "tablet-1");
+    client.startFollowing();
+    answerPull(
+        "north", createPage("x1", new Event.Resync(Event.ResyncReason.HISTORY_CHANGED, null, "")));
+    assertThat(transport.getOpen("").getBody()).contains("\"user\":\"nurse-2\"");
+  }
+
+  @Test
   void needsConfiguredUserWithoutCursors() {
     client.close();
     executeSql("UPDATE team SET cursor = NULL");

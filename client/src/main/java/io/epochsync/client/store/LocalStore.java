@@ -16,6 +16,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,6 +66,7 @@ public final class LocalStore implements ReplicaStore {
 
   private final Storage storage;
   private @Nullable Cache cache;
+  private boolean hasNewOutdatedCopy;
 
   public LocalStore(Storage storage) {
     this.storage = storage;
@@ -184,6 +186,28 @@ public final class LocalStore implements ReplicaStore {
     return copies;
   }
 
+  /** Returns whether a committed removal has outdated a copy since the last call. */
+  public boolean takeOutdatedCopyFlag() {
+    boolean wasSet = hasNewOutdatedCopy;
+    hasNewOutdatedCopy = false;
+    return wasSet;
+  }
+
+  public boolean hasOutdatedCopies() {
+    return !listOutdatedCopies().isEmpty();
+  }
+
+  /** Makes each copy's minimum version its own, and returns the patients that this affects. */
+  public Set<String> clearMinVersions() {
+    Set<String> patients = new LinkedHashSet<>();
+    for (PatientCopy copy : listOutdatedCopies()) {
+      copy.clearMinVersion();
+      getCache().dirtyCopies.add(copy);
+      patients.add(copy.patient);
+    }
+    return patients;
+  }
+
   public RecordSet readRecords(PatientCopy copy) {
     return copy.readRecords(storage);
   }
@@ -210,7 +234,9 @@ public final class LocalStore implements ReplicaStore {
 
   @Override
   public void removeAllPatients(String team) {
-    deleteCopies(getCache().getOrCreateTeam(team).copies);
+    Map<String, PatientCopy> copies = getCache().getOrCreateTeam(team).copies;
+    copies.values().forEach(this::markOlderCopies);
+    deleteCopies(copies);
     removePartialStates(team);
   }
 
@@ -222,6 +248,7 @@ public final class LocalStore implements ReplicaStore {
   @Override
   public void removePatient(String team, String patient) {
     Team entry = getCache().getOrCreateTeam(team);
+    markOlderCopies(entry.copies.get(patient));
     deleteCopy(entry.copies.remove(patient));
     deleteCopy(entry.partialStates.remove(patient));
   }
@@ -315,6 +342,27 @@ public final class LocalStore implements ReplicaStore {
     if (copies.size() * COMPACTION_BATCH_DIVISOR >= copyCount) {
       copies.forEach(PatientCopy::requestCompaction);
       getCache().dirtyCopies.addAll(copies);
+    }
+  }
+
+  private List<PatientCopy> listOutdatedCopies() {
+    return getCache().teams.values().stream()
+        .flatMap(team -> team.copies.values().stream())
+        .filter(copy -> copy.version < copy.getMinVersion())
+        .collect(Collectors.toList());
+  }
+
+  /** Makes the other teams' copies remember the version of {@code removed}. */
+  private void markOlderCopies(@Nullable PatientCopy removed) {
+    if (removed == null) {
+      return;
+    }
+    for (PatientCopy copy : getCopies(removed.patient)) {
+      if (copy.getMinVersion() < removed.getMinVersion()) {
+        copy.raiseMinVersion(removed.getMinVersion());
+        getCache().dirtyCopies.add(copy);
+        runAfterCommit(() -> hasNewOutdatedCopy = true);
+      }
     }
   }
 

@@ -30,6 +30,10 @@ public final class PatientCopy {
   boolean isPartial;
   long version;
   long throughVersion;
+
+  /** Whether {@code throughVersion} is that of a removed copy. The row has it negated. */
+  private boolean isOutdated;
+
   private long baseBytes;
   private long deltaBytes;
   private @Nullable ByteWriter unwrittenSegment;
@@ -41,7 +45,8 @@ public final class PatientCopy {
     patient = row.patient();
     isPartial = row.isPartial();
     version = row.version();
-    throughVersion = row.throughVersion();
+    throughVersion = Math.abs(row.throughVersion());
+    isOutdated = row.throughVersion() < 0;
     baseBytes = row.baseBytes();
     deltaBytes = row.deltaBytes();
   }
@@ -54,7 +59,22 @@ public final class PatientCopy {
     return version;
   }
 
-  /** Returns false while a state that was split over pages still lacks some later changes. */
+  /** Returns the version of this copy, or the higher one that a removed copy had reached. */
+  public long getMinVersion() {
+    return isOutdated ? Math.max(version, throughVersion) : version;
+  }
+
+  void raiseMinVersion(long minVersion) {
+    throughVersion = Math.max(throughVersion, minVersion);
+    isOutdated = true;
+  }
+
+  void clearMinVersion() {
+    throughVersion = 0;
+    isOutdated = false;
+  }
+
+  /** Returns false while a split state or an outdated copy still lacks some later changes. */
   public boolean isExact() {
     return version >= throughVersion;
   }
@@ -124,7 +144,14 @@ public final class PatientCopy {
     }
     storage.putCopy(
         new Storage.CopyRow(
-            id, team, patient, isPartial, version, throughVersion, baseBytes, deltaBytes));
+            id,
+            team,
+            patient,
+            isPartial,
+            version,
+            isOutdated ? -throughVersion : throughVersion,
+            baseBytes,
+            deltaBytes));
   }
 
   private static void applySegment(ByteReader segment, RecordSet records) {

@@ -19,6 +19,8 @@ public interface Storage extends AutoCloseable {
   /**
    * One team's copy of a patient, or a partly received state. Its records are its segments.
    *
+   * @param throughVersion the version from which the copy is exact. It is negated if another team's
+   *     copy had that version when it was removed.
    * @param baseBytes the size of the segments after the last state or compaction
    * @param deltaBytes the size of the segments appended since then
    */

@@ -72,6 +72,11 @@ public final class WriteTable {
     return Collections.unmodifiableSet(writesByPatient.keySet());
   }
 
+  /** Returns a view of the patients that have retained writes. */
+  public Set<String> getRetainedPatients() {
+    return Collections.unmodifiableSet(retainedByPatient.keySet());
+  }
+
   /** Returns a view of the retained writes in queue order. */
   public Collection<LocalWrite> getRetainedWrites() {
     return Collections.unmodifiableCollection(retainedBySequence.values());

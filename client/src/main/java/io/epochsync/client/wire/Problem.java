@@ -50,6 +50,13 @@ public record Problem(
     return code.equals(errorCode.getWireName());
   }
 
+  /** Returns whether the request failed for lack of a valid token of the store's owner. */
+  public boolean isTokenMissing() {
+    return hasCode(ErrorCode.UNAUTHENTICATED)
+        || code.equals(TOKEN_FAILED)
+        || code.equals(IDENTITY_MISMATCH);
+  }
+
   /** Returns whether the same request can succeed later or on another node. */
   public boolean isTransient() {
     return (status == NO_RESPONSE

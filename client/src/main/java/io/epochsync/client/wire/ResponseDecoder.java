@@ -13,8 +13,10 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +43,13 @@ public final class ResponseDecoder {
     return results;
   }
 
+  /** Returns the {@code accessiblePatients} of a status call. Release 0.3.0 names none. */
+  public static Set<String> decodeAccessiblePatients(byte[] body) {
+    List<String> patients =
+        findArrayMember(body, "accessiblePatients", ResponseDecoder::readString);
+    return patients == null ? Collections.emptySet() : new HashSet<>(patients);
+  }
+
   /**
    * Returns the user and the device of {@code token}, or null if it is not a JWT with {@code
    * userClaim}. Only the server verifies the signature.
@@ -52,7 +61,7 @@ public final class ResponseDecoder {
       return null;
     }
     String user = null;
-    String device = "";
+    String device = null;
     try (JsonParser parser = JSON.createParser(Base64.getUrlDecoder().decode(parts[1]))) {
       parser.nextToken();
       requireToken(parser, JsonToken.START_OBJECT);
@@ -130,6 +139,11 @@ public final class ResponseDecoder {
 
   private static <T> List<T> readArrayMember(
       byte[] body, String memberName, ElementReader<T> elementReader) {
+    return requireMember(findArrayMember(body, memberName, elementReader), memberName);
+  }
+
+  private static <T> @Nullable List<T> findArrayMember(
+      byte[] body, String memberName, ElementReader<T> elementReader) {
     List<T> elements = null;
     try (JsonParser parser = JSON.createParser(body)) {
       parser.nextToken();
@@ -145,7 +159,7 @@ public final class ResponseDecoder {
       throw new MalformedDataException(
           "response of " + body.length + " bytes is not valid JSON", e);
     }
-    return requireMember(elements, memberName);
+    return elements;
   }
 
   private static WriteStatus readStatus(JsonParser parser) throws IOException {

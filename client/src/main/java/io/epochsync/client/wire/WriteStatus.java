@@ -10,4 +10,9 @@ import org.jspecify.annotations.Nullable;
  * @param result null if the server does not know the key
  * @param purgedRecords those of the requested records that are purged
  */
-public record WriteStatus(@Nullable MutationResult result, List<String> purgedRecords) {}
+public record WriteStatus(@Nullable MutationResult result, List<String> purgedRecords) {
+  /** Returns whether the server has not decided this entry in time. */
+  public boolean needsRetry() {
+    return result != null && result.status() == MutationResult.Status.RETRY;
+  }
+}
