@@ -10,7 +10,9 @@ import io.epochsync.core.patient.HeldWrite;
 import io.epochsync.protocol.Mutation;
 import io.epochsync.protocol.Operation;
 import io.epochsync.protocol.Operations;
+import io.epochsync.simulation.check.Checkers;
 import io.epochsync.simulation.cluster.SimulatedCluster;
+import io.epochsync.simulation.cluster.SimulatedNode;
 import io.epochsync.simulation.cluster.SimulatedSocket;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -20,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A purge races the review of a discarded write. The purged data must never arrive. */
 final class ReviewFenceTest {
@@ -102,6 +105,30 @@ final class ReviewFenceTest {
     socket.setSpeed(SimulatedSocket.Speed.FAST);
 
     assertThat(scenario.awaitResult(hasArrived)).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void teamsReviewThatRacesAnAssignmentArrivesOnlyAfterADischarge(boolean isDischarge) {
+    SimulatedNode node = scenario.otherNode;
+    Checkers checkers = scenario.cluster.getCheckers();
+    CompletableFuture<Boolean> hasArrived = new CompletableFuture<>();
+    ArrivalReceiver receiver = () -> hasArrived;
+    var socket =
+        new SimulatedSocket(
+            checkers, node, checkers.createReadChecker("p1"), SimulatedSocket.Speed.FAST, receiver);
+    var reviewer = new HeldWriteService.Reviewer(List.of("north"));
+    var loop = node.getMachine().getLoop();
+    loop.setJobsSuspended(EventLoop.Priority.READ, true);
+    loop.execute(
+        () -> node.getProcess().getHeldWriteService().readHeldWrite("p1", "k", reviewer, socket));
+    scenario.scheduler.runFor(100);
+
+    scenario.awaitResult(
+        scenario.administrator.assignPatient("p1", isDischarge ? List.of() : List.of("south")));
+    loop.setJobsSuspended(EventLoop.Priority.READ, false);
+
+    assertThat(scenario.awaitResult(hasArrived)).isEqualTo(isDischarge);
   }
 
   private SimulatedSocket startReview(CompletableFuture<Boolean> hasArrived) {

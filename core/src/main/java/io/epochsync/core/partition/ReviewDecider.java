@@ -64,7 +64,11 @@ public final class ReviewDecider {
         && Collections.disjoint(
             reviewerTeams,
             partition.getHeldListing().listReviewTeams(review.patient(), home.getAssignment()))) {
-      review.keys().forEach(key -> decider.setOutcome(key, new WriteOutcome.NotHeld()));
+      // The repeat of a reviewer's call gets its results, if all its writes are decided.
+      if (review.action() == Command.Review.Action.WITHDRAW
+          || review.keys().stream().anyMatch(decider::isUndecided)) {
+        review.keys().forEach(key -> decider.setOutcome(key, new WriteOutcome.NotHeld()));
+      }
     } else {
       switch (review.action()) {
         case RELEASE, COPY, RELEASE_WITHOUT_CONFLICTS, COPY_WITHOUT_CONFLICTS ->

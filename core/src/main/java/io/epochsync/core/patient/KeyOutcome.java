@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param contentHash the hash of the operations, or 0 once one of its records was purged
  * @param recordHashes the records that the operations touched
  * @param wasHeld whether the mutation was ever held, in which case the key does not expire
- * @param timeMillis the commit time, which is 0 at feature level 1
+ * @param timeMillis the commit time or a later one, which is 0 at feature level 1
  */
 public record KeyOutcome(
     PackedKey key,
@@ -131,6 +131,14 @@ public record KeyOutcome(
   /** Returns the time that the key horizon must pass for the key to expire. */
   long getExpiryMillis() {
     return wasHeld || timeMillis == 0 ? Long.MAX_VALUE : Math.max(timeMillis, key.getTimestamp());
+  }
+
+  /** Returns the outcome with an expiry of at least {@code millis}. */
+  KeyOutcome postponeExpiry(long millis) {
+    return getExpiryMillis() >= millis
+        ? this
+        : new KeyOutcome(
+            key, refusal, version, contentHash, recordHashes, conflicts, false, authorHash, millis);
   }
 
   KeyOutcome resolve(MutationResult.@Nullable Reason newRefusal, long newVersion) {

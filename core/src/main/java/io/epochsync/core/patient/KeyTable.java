@@ -93,11 +93,13 @@ final class KeyTable {
     return horizonMillis;
   }
 
-  void addOutcome(KeyOutcome outcome) {
-    if (outcome.wasHeld()) {
-      heldOutcomes.put(outcome.key(), outcome);
+  void addOutcome(KeyOutcome committed) {
+    if (committed.wasHeld()) {
+      heldOutcomes.put(committed.key(), committed);
       return;
     }
+    // Clocks that were ahead have advanced the horizon, which must not shorten a later retention.
+    KeyOutcome outcome = committed.postponeExpiry(horizonMillis + IdempotencyKeys.RETENTION_MILLIS);
     appliedOutcomes.add(outcome);
     if (appliedByKey != null) {
       appliedByKey.put(outcome.key(), outcome);
@@ -106,7 +108,7 @@ final class KeyTable {
     horizonMillis =
         Math.max(
             horizonMillis,
-            IdempotencyKeys.computeHorizon(outcome.key().getTimestamp(), outcome.timeMillis()));
+            IdempotencyKeys.computeHorizon(committed.key().getTimestamp(), committed.timeMillis()));
   }
 
   void resolveKey(String key, MutationResult.@Nullable Reason refusal, long version) {

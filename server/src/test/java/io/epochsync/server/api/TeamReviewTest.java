@@ -6,10 +6,14 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Reviews inside one team, by its reviewers and by the authors, on a real node. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -53,6 +57,25 @@ class TeamReviewTest {
       assertThat(refusal.statusCode()).isEqualTo(404);
       assertThat(refusal.body().replace(other.id, "unknown")).isEqualTo(ofUnknown.body());
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"release", "discard"})
+  void repeatedDecisionGetsItsResultAfterThePatientHasMoved(String action) throws Exception {
+    TestPatient patient = new TestPatient(node);
+    patient.importChart();
+    patient.push("nurse", "k", "", "{'op':'update','record':'missing'}");
+    String token = node.createAdminToken("review:" + patient.id);
+    String call = "POST /v1/admin/patients/" + patient.id + "/held/k/" + action;
+    Map<String, String> firstKey = Map.of("Idempotency-Key", "first-" + action);
+    Map<String, String> laterKey = Map.of("Idempotency-Key", "later-" + action);
+    assertThat(node.sendRequest(call, "", token, firstKey).statusCode()).isEqualTo(200);
+
+    patient.callAsAdmin("PUT", "/teams", "{'teams':['" + new TestPatient(node).id + "']}");
+
+    assertThat(Stream.of(firstKey, laterKey, laterKey))
+        .map(key -> node.sendRequest(call, "", token, key).statusCode())
+        .containsExactly(200, 404, 404);
   }
 
   @Test

@@ -92,7 +92,7 @@ public final class SimulatedSocket implements ResponseChannel {
   private boolean isDeliveryScheduled;
   private boolean isOpen = true;
 
-  SimulatedSocket(
+  public SimulatedSocket(
       Checkers checkers,
       SimulatedNode node,
       ResponseChecker checker,

@@ -29,6 +29,7 @@ import io.epochsync.core.model.Hashes;
 import io.epochsync.core.model.TeamRef;
 import io.epochsync.core.partition.HeldReview;
 import io.epochsync.core.partition.Partition;
+import io.epochsync.core.patient.Assignment;
 import io.epochsync.core.patient.HeldMutation;
 import io.epochsync.core.patient.PatientImage;
 import io.epochsync.protocol.ApiException;
@@ -56,6 +57,7 @@ public final class HeldWrites implements HeldWriteService {
   private final PartitionRouter router;
   private final AdminRouter adminRouter;
   private final Directories directories;
+  private final CallKeys callKeys;
   private final PatientRead.Factory patientReads;
 
   /**
@@ -79,6 +81,7 @@ public final class HeldWrites implements HeldWriteService {
     this.router = router;
     this.adminRouter = adminRouter;
     this.directories = directories;
+    callKeys = new CallKeys(loop, hashes, adminRouter, directories);
     this.patientReads = patientReads;
   }
 
@@ -127,11 +130,8 @@ public final class HeldWrites implements HeldWriteService {
                             patient,
                             channel,
                             (assignment, image) -> {
-                              if (reviewerTeams != null
-                                  && assignment.epoch() > access.assignmentEpoch
-                                  && Collections.disjoint(
-                                      reviewerTeams, assignment.getTeamNames())) {
-                                throw createNotFound(patient, key);
+                              if (reviewerTeams != null) {
+                                requireSameAccess(patient, key, reviewerTeams, access, assignment);
                               }
                               return reviewWrite(image, patient, key, access.admissionTeam);
                             })
@@ -149,7 +149,8 @@ public final class HeldWrites implements HeldWriteService {
             (release.reviewedVersion() == null
                     ? CompletableFuture.allOf()
                     : ReviewHistory.requireConfirmation(view, router, release.history()))
-                .thenCompose(_ -> requireAccess(patient, release.keys().getFirst(), reviewer))
+                .thenCompose(
+                    _ -> requireDecisionAccess(call, patient, release.keys().getFirst(), reviewer))
                 .thenCompose(
                     access ->
                         commitRelease(call, patient, release, reviewerTeams)
@@ -170,7 +171,7 @@ public final class HeldWrites implements HeldWriteService {
     return ApiCalls.runOnLoop(
         loop,
         () ->
-            requireAccess(patient, keys.getFirst(), reviewer)
+            requireDecisionAccess(call, patient, keys.getFirst(), reviewer)
                 .thenCompose(
                     _ -> commitDiscard(call, patient, Action.DISCARD, keys, reviewerTeams)));
   }
@@ -317,6 +318,45 @@ public final class HeldWrites implements HeldWriteService {
               }
               return access;
             });
+  }
+
+  /**
+   * Fails if {@code assignment}, which can follow that of {@code access}, may have ended the
+   * access. The teams that a discharge has removed go on reviewing, but only the directory names
+   * them.
+   */
+  private static void requireSameAccess(
+      String patient,
+      String key,
+      List<String> reviewerTeams,
+      Access access,
+      Assignment assignment) {
+    boolean isDischarged = assignment.home().isUnassigned();
+    if (assignment.epoch() <= access.assignmentEpoch + (isDischarged ? 1 : 0)
+        || !Collections.disjoint(reviewerTeams, assignment.getTeamNames())) {
+      return;
+    }
+    throw isDischarged
+        ? new ApiException(
+            ErrorCode.UNAVAILABLE, "the teams of patient " + patient + " changed during the review")
+        : createNotFound(patient, key);
+  }
+
+  /**
+   * As {@link #requireAccess}, but the repeat of a call that has passed it passes again. After the
+   * patient has moved, its home then returns the results of the decided writes, and decides
+   * nothing.
+   */
+  private CompletableFuture<Access> requireDecisionAccess(
+      AdminCall call, String patient, String key, @Nullable Reviewer reviewer) {
+    return reviewer == null || call.key() == null
+        ? requireAccess(patient, key, reviewer)
+        : authorizeReviewer(reviewer)
+            .thenCompose(
+                _ ->
+                    callKeys.decideOnce(
+                        call, () -> requireAccess(patient, key, reviewer).thenApply(_ -> true)))
+            .thenCompose(_ -> fetchAccess(patient));
   }
 
   /** Returns the teams through which the tablet of {@code caller} has {@code patient}. */
