@@ -20,10 +20,13 @@ import io.epochsync.core.testing.MarkerScanner;
 import io.epochsync.core.testing.TestCluster;
 import io.epochsync.protocol.ByteWriter;
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -32,11 +35,15 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class BackupTest {
   private static final Duration DAY = Duration.ofDays(1);
@@ -315,6 +322,253 @@ final class BackupTest {
         .hasMessageContaining("cluster.restoreDataId: \"000000000000002a\"");
   }
 
+  @Test
+  void refusesASecondRunOnOneDirectory() throws Exception {
+    interruptRunAfter(
+        () -> {
+          Conditions.waitUntil("the backup is complete", this::isNewestComplete);
+          assertThatThrownBy(() -> runOnce(DAY)).hasMessageContaining("another backup is writing");
+          return () -> true;
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void failsIfTheTargetLosesASegment(boolean isFirstLost) throws Exception {
+    runOnce(DAY);
+    BackupState state = readNewestState();
+    archive
+        .store()
+        .deleteFiles(
+            state.id(), List.of("%09d".formatted(isFirstLost ? 0 : state.segmentCount() - 1)));
+
+    BackupState next = state.advance(0, true, state.manifestMillis(), state.streams());
+    assertThatThrownBy(() -> archive.appendSegment(next, null, new ByteWriter()))
+        .hasMessageContaining("has disappeared from " + directory);
+  }
+
+  @Test
+  void restoresAPatientWhosePurgedRecordIdsExceedARequest() throws Exception {
+    for (int purge = 0; purge < 7; purge++) {
+      String prefix = purge + "x".repeat(120);
+      source.partitions.purgePatient(
+          "p1", IntStream.range(0, 10_000).mapToObj(id -> prefix + id).toArray(String[]::new));
+    }
+    runOnce(DAY);
+
+    restoreBackup(archive);
+
+    assertThat(target.maxBatchBytes).isLessThan(8 << 20);
+    assertThat(target.partitions.getTeam(SOUTH).findCopy("p1").getPurgedRecords()).hasSize(70_000);
+    assertThat(target.listRecords("p1")).containsExactly("chart");
+  }
+
+  @Test
+  void keepsALateNoteSettingThatChangedBetweenTwoRestores() throws Exception {
+    int auditPartition = source.partitions.getDirectoryPartition("south");
+    assertThat(auditPartition).isNotEqualTo(SOUTH.partition());
+    source.partitions.advanceTime(DAY.toMillis());
+    source.partitions.commitCommand(
+        SOUTH.partition(), new Command.SetLateNotes("south", true, "a"));
+    runOnce(DAY);
+    restoreBackup(archive);
+    // The change has an earlier time, and is archived earlier, than the restored audit event.
+    target.partitions.commitCommand(
+        SOUTH.partition(), new Command.SetLateNotes("south", false, "a"));
+    CompletableFuture<Void> teamSnapshot = new CompletableFuture<>();
+    target.interceptor =
+        cursor -> {
+          if (cursor.stream() == auditPartition) {
+            teamSnapshot.join();
+          } else if (cursor.stream() == SOUTH.partition() && !cursor.isInSnapshot()) {
+            teamSnapshot.complete(null);
+          }
+        };
+    new BackupRunner(archive, target, new BackupRunner.Policy(DAY, DAY, false), _ -> {}).run();
+
+    InMemoryCluster third = InMemoryCluster.createEmpty();
+    new Restorer(archive, readNewestState(), third, _ -> {}).restoreBackup(directory);
+
+    assertThat(third.partitions.getTeam(SOUTH).acceptsLateNotes()).isFalse();
+  }
+
+  @Test
+  void declaresTheRestoreOfACopyFromBetweenTwoDeclaredRestores() throws Exception {
+    source.declareRestore("first");
+    Runnable restoreDisks = source.copyDisks();
+    source.declareRestore("second");
+    runOnce(DAY);
+    String id = archive.listIds().getFirst();
+    restoreDisks.run();
+
+    runOnce(DAY);
+
+    assertThat(source.readManifest().restores())
+        .extracting(ClusterManifest.Restore::name)
+        .containsExactly("first", "detected-by-" + id);
+  }
+
+  @Test
+  void keepsTheExpiredBackupWithTheLostChangesUntilTheClusterIsOpened() throws Exception {
+    Runnable restoreDisks = source.copyDisks();
+    runOnce(Duration.ZERO);
+    String id = archive.listIds().getFirst();
+    restoreDisks.run();
+
+    runOnce(DAY);
+    assertThat(archive.listIds()).contains(id);
+
+    source.isClosed = false;
+    runOnce(DAY);
+    assertThat(archive.listIds()).doesNotContain(id);
+  }
+
+  @Test
+  void postponesTheExpiryWhileTheNextSnapshotCannotStart() throws Exception {
+    runOnce(Duration.ZERO);
+    interval = Duration.ofMillis(10);
+    CompletableFuture<Long> blockedMillis = new CompletableFuture<>();
+    source.snapshotListener =
+        _ -> {
+          blockedMillis.complete(System.currentTimeMillis());
+          Tasks.sleepMillis(Long.MAX_VALUE);
+        };
+
+    interruptRunWhen(
+        () ->
+            blockedMillis.isDone()
+                && source.report.backups().getFirst().expiresMillis() > blockedMillis.get() + 100);
+  }
+
+  @Test
+  void datesABackupByTheClusterIfItsOwnClockIsAhead() throws Exception {
+    runOnce(DAY);
+    source.clockOffsetMillis = -Duration.ofHours(5).toMillis();
+
+    runOnce(DAY);
+
+    assertThat(readNewestState().startedMillis()).isLessThanOrEqualTo(source.readClockMillis());
+    assertThat(source.report.backups())
+        .as("both backups, which have data that is purged now")
+        .filteredOn(backup -> backup.startedMillis() <= source.readClockMillis())
+        .hasSize(2);
+  }
+
+  @Test
+  void deletesAnExpiredBackupOnlyAfterItsLastUpload() throws Exception {
+    runOnce(Duration.ZERO);
+    String id = archive.listIds().getFirst();
+    CompletableFuture<Void> upload = new CompletableFuture<>();
+    CompletableFuture<Void> deletion = new CompletableFuture<>();
+    CompletableFuture<Void> completion = new CompletableFuture<>();
+    CompletableFuture<Boolean> wasDeletedEarly = new CompletableFuture<>();
+    Archive slowArchive =
+        interceptFiles(
+            (method, name) -> {
+              if (method.equals("createFile") && name.startsWith(id)) {
+                upload.complete(null);
+                completion.join();
+                // A deletion that does not wait for this upload starts within this time.
+                deletion.copy().completeOnTimeout(null, 1, TimeUnit.SECONDS).join();
+                wasDeletedEarly.complete(deletion.isDone());
+              } else if (method.equals("replaceFile") && name.equals(id + "/deleted")) {
+                deletion.complete(null);
+              }
+            });
+    source.snapshotListener = _ -> upload.join();
+    BackupRunner runner =
+        new BackupRunner(
+            slowArchive,
+            source,
+            new BackupRunner.Policy(Duration.ofMillis(10), DAY, true),
+            message -> {
+              if (message.endsWith("is complete")) {
+                completion.complete(null);
+              }
+            });
+
+    interruptRunAfter(
+        runner, () -> () -> wasDeletedEarly.isDone() && !archive.listIds().contains(id));
+
+    assertThat(wasDeletedEarly).isCompletedWithValue(false);
+  }
+
+  @Test
+  void verifiesTheSuccessorOfABackupThatIsDeletedMeanwhile() throws Exception {
+    runOnce(Duration.ZERO);
+    String id = archive.listIds().getFirst();
+    AtomicBoolean isReplaced = new AtomicBoolean();
+    Archive changingArchive =
+        interceptFiles(
+            (_, name) -> {
+              if (name.equals(id + "/000000000") && !isReplaced.getAndSet(true)) {
+                runOnce(DAY);
+              }
+            });
+    List<String> problems = new ArrayList<>();
+
+    List<BackupState> states = changingArchive.readStates(true, problems::add);
+
+    assertThat(problems).isEmpty();
+    assertThat(states).containsExactly(readNewestState());
+  }
+
+  @Test
+  void resumesWhileAnotherPartitionIsUnavailable() throws Exception {
+    runOnce(DAY);
+    long byteCount = readNewestState().rawBytes();
+    blockStream(NORTH.partition());
+    source.writeRecord("p1", "visit");
+
+    interruptRunWhen(() -> readNewestState().rawBytes() > byteCount);
+    restoreBackup(archive);
+
+    assertThat(target.listRecords("p1")).containsExactly("chart", "visit");
+  }
+
+  @Test
+  void resumesOnlyWithEveryPartitionAfterANodeWasDeclaredLost() throws Exception {
+    runOnce(DAY);
+    BackupState state = readNewestState();
+    blockStream(NORTH.partition());
+    source.lostNodeCount = 1;
+    source.writeRecord("p1", "visit");
+    CountDownLatch rounds = new CountDownLatch(6);
+    source.manifestListener = rounds::countDown;
+
+    interruptRunWhen(() -> rounds.getCount() == 0);
+
+    assertThat(readNewestState()).isEqualTo(state);
+  }
+
+  private void blockStream(int stream) {
+    source.interceptor =
+        cursor -> {
+          if (cursor.stream() == stream) {
+            Tasks.sleepMillis(Long.MAX_VALUE);
+          }
+        };
+  }
+
+  /** Returns {@link #archive} with a store that first passes each call of a file to a listener. */
+  private Archive interceptFiles(FileListener listener) {
+    InvocationHandler handler =
+        (_, method, arguments) -> {
+          if (arguments != null && arguments[0] instanceof String name) {
+            listener.beforeCall(method.getName(), name);
+          }
+          return method.invoke(archive.store(), arguments);
+        };
+    Object store =
+        Proxy.newProxyInstance(
+            FileStore.class.getClassLoader(), new Class<?>[] {FileStore.class}, handler);
+    return new Archive((FileStore) store, archive.key());
+  }
+
+  private interface FileListener {
+    void beforeCall(String method, String name) throws IOException;
+  }
+
   private void assertRefused(Path file, String problem) {
     assertThatThrownBy(() -> restoreBackup(archive))
         .hasMessageContaining(directory.relativize(file) + " " + problem);
@@ -350,11 +604,16 @@ final class BackupTest {
 
   /** Calls {@code action} while a backup runs, and waits for the condition that it returns. */
   private void interruptRunAfter(Callable<Callable<Boolean>> action) throws Exception {
+    interruptRunAfter(createRunner(archive, DAY, true), action);
+  }
+
+  private static void interruptRunAfter(BackupRunner runner, Callable<Callable<Boolean>> action)
+      throws Exception {
     try (ExecutorService thread = Executors.newSingleThreadExecutor()) {
       Future<?> run =
           thread.submit(
               () -> {
-                createRunner(archive, DAY, true).run();
+                runner.run();
                 return true;
               });
       try {

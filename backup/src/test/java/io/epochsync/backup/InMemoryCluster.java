@@ -35,7 +35,14 @@ final class InMemoryCluster implements ExportSource, RestoreTarget {
 
   volatile Runnable manifestListener = () -> {};
 
+  volatile Interceptor snapshotListener = _ -> {};
+  volatile long clockOffsetMillis;
+  volatile int lostNodeCount;
+  volatile boolean isClosed;
+  volatile int maxBatchBytes;
+
   private List<ClusterManifest.Restore> restores = List.of();
+  private int restoreCount;
   private ClusterManifest.Progress progress;
 
   interface Interceptor {
@@ -57,11 +64,23 @@ final class InMemoryCluster implements ExportSource, RestoreTarget {
         List.of(),
         restores,
         List.of(TestCluster.NORTH, TestCluster.SOUTH),
-        progress);
+        progress,
+        lostNodeCount,
+        isClosed);
   }
 
   @Override
-  public synchronized List<String> startSnapshot() {
+  public long readClockMillis() {
+    return System.currentTimeMillis() + clockOffsetMillis;
+  }
+
+  @Override
+  public List<String> startSnapshot() throws IOException {
+    snapshotListener.intercept(null);
+    return listStartCursors();
+  }
+
+  private synchronized List<String> listStartCursors() {
     return IntStream.range(0, TestCluster.PARTITION_COUNT)
         .mapToObj(
             stream -> {
@@ -100,8 +119,8 @@ final class InMemoryCluster implements ExportSource, RestoreTarget {
 
   @Override
   public synchronized void declareRestore(String name) {
-    restores =
-        Lists.append(restores, new ClusterManifest.Restore(restores.size() + 1, name, false));
+    isClosed = true;
+    restores = Lists.append(restores, new ClusterManifest.Restore(++restoreCount, name, false));
   }
 
   @Override
@@ -131,6 +150,7 @@ final class InMemoryCluster implements ExportSource, RestoreTarget {
   public synchronized void writeBatch(RestoreBatch batch) throws IOException {
     interceptor.intercept(null);
     batchCount++;
+    maxBatchBytes = Math.max(maxBatchBytes, RestoreBatch.CODEC.encode(batch).length);
     partitions.commitCommand(batch.partition(), new Command.Restore(batch.items()));
   }
 
@@ -142,8 +162,10 @@ final class InMemoryCluster implements ExportSource, RestoreTarget {
                 partition ->
                     partitions.getLeader(partition).getPartition().getTimelinePosition().index())
             .toArray();
+    List<ClusterManifest.Restore> copiedRestores = restores;
     return () -> {
       synchronized (this) {
+        restores = copiedRestores;
         for (int partition = 0; partition < indexes.length; partition++) {
           partitions.restorePartition(partition, indexes[partition]);
         }

@@ -107,7 +107,7 @@ public final class ClusterNode {
 
   /**
    * Declares that the nodes were started on copies of their disks, unless the cluster knows the
-   * restore {@code name}. Until it does, this node refuses tablets.
+   * restore {@code name}. Until it does, this node refuses every call that reads or changes data.
    */
   public void declareRestore(String name) {
     undeclaredRestore = name;
@@ -115,9 +115,6 @@ public final class ClusterNode {
   }
 
   public SyncService getSyncService() {
-    if (undeclaredRestore != null) {
-      throw HistoryRecord.createClosedError();
-    }
     return getRestoredDataPlane().getSyncService();
   }
 
@@ -170,8 +167,16 @@ public final class ClusterNode {
     }
   }
 
-  /** A restore writes partitions one by one, so nothing else may use them before its end. */
+  /**
+   * A restore writes partitions one by one, so nothing else may use them before its end. Until a
+   * declaration is committed, the shards do not know that the cluster is closed.
+   */
   private DataPlane getRestoredDataPlane() {
+    if (undeclaredRestore != null) {
+      throw new ApiException(
+          ErrorCode.UNAVAILABLE,
+          "the cluster is closed after a restore, whose declaration waits for the controller");
+    }
     DataPlane dataPlane = getJoinedNode().getDataPlane();
     if (requireNonNull(stateCache).getState().isAwaitingRestore()) {
       throw OriginRecord.createUnfinishedError();

@@ -12,12 +12,16 @@ import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Locale;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -73,6 +77,38 @@ public record Archive(FileStore store, BackupKey key) implements AutoCloseable {
     return segmentCount == 0 ? null : readSegment(id, segmentCount - 1).state();
   }
 
+  /**
+   * Returns the states of the intact backups, oldest first, and describes each damaged one to
+   * {@code damageListener}. A backup that is deleted meanwhile is neither.
+   */
+  public List<BackupState> readStates(boolean checksSegments, Consumer<String> damageListener)
+      throws IOException {
+    List<BackupState> states = new ArrayList<>();
+    NavigableSet<String> ids = new TreeSet<>(listIds());
+    for (String id = ids.ceiling(""); id != null; id = ids.higher(id)) {
+      try {
+        BackupState state = readState(id);
+        if (state != null) {
+          if (checksSegments) {
+            readSegments(state, _ -> {});
+          }
+          states.add(state);
+          continue;
+        }
+      } catch (DamagedBackupException e) {
+        if (!isDeleted(id)) {
+          damageListener.accept(String.valueOf(e.getMessage()));
+          continue;
+        }
+      }
+      // A backup is deleted only after a later one is complete, which can be new.
+      if (states.stream().noneMatch(BackupState::isComplete)) {
+        ids.addAll(listIds());
+      }
+    }
+    return states;
+  }
+
   /** Reads and checks the segments up to {@code state}. */
   public void readSegments(BackupState state, SegmentVisitor visitor) throws IOException {
     try (ExecutorService readers = Executors.newFixedThreadPool(READ_AHEAD_COUNT)) {
@@ -109,9 +145,26 @@ public record Archive(FileStore store, BackupKey key) implements AutoCloseable {
           e);
     }
     writeHead(state.id(), state.segmentCount());
+    // A write also succeeds below an empty mount point, or in an emptied or rolled-back target.
+    if (state.segmentCount() > 1) {
+      requireSegment(state.id(), 0);
+      requireSegment(state.id(), state.segmentCount() - 2);
+    }
   }
 
-  /** Makes the head name every segment of {@code state}, before a writer continues it. */
+  /** Returns the first manifest of {@code state}, or null if it has none yet. */
+  public @Nullable ClusterManifest readFirstManifest(BackupState state) throws IOException {
+    ClusterManifest manifest = null;
+    for (int index = 0; manifest == null && index < state.segmentCount(); index++) {
+      manifest = readSegment(state.id(), index).manifest();
+    }
+    return manifest;
+  }
+
+  /**
+   * Makes the head name every segment of {@code state}, before a writer continues it. For a new
+   * backup, this creates its directory.
+   */
   public void repairHead(BackupState state) throws IOException {
     writeHead(state.id(), state.segmentCount());
   }
@@ -125,6 +178,19 @@ public record Archive(FileStore store, BackupKey key) implements AutoCloseable {
   @Override
   public void close() {
     store.close();
+  }
+
+  /** Returns whether the deletion of the backup has started or ended. */
+  private boolean isDeleted(String id) throws IOException {
+    return store.hasFile(id + "/" + DELETION_FILE) || store.listFiles(id).isEmpty();
+  }
+
+  private void requireSegment(String id, int index) throws IOException {
+    String name = formatName(id, index);
+    if (!store.hasFile(name)) {
+      throw new DamagedBackupException(
+          name, "has disappeared from " + store.getLocation() + "; was it unmounted or emptied?");
+    }
   }
 
   private void writeHead(String id, int segmentCount) throws IOException {

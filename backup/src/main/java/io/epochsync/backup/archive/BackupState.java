@@ -32,9 +32,13 @@ public record BackupState(
    * Returns the state of a new backup of the cluster of {@code manifest}, before its first segment.
    */
   public static BackupState start(
-      ClusterManifest manifest, long startedMillis, long expiresMillis, List<String> cursors) {
+      String id,
+      ClusterManifest manifest,
+      long startedMillis,
+      long expiresMillis,
+      List<String> cursors) {
     return new BackupState(
-        Archive.createId(startedMillis),
+        id,
         manifest.dataId(),
         manifest.getHistoryId(),
         startedMillis,

@@ -2,6 +2,7 @@ package io.epochsync.backup.archive;
 
 import static java.util.Objects.requireNonNull;
 
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
@@ -48,6 +49,17 @@ record DirectoryStore(Path root) implements FileStore {
     } catch (NoSuchFileException _) {
       return null;
     }
+  }
+
+  @Override
+  public boolean hasFile(String name) {
+    return Files.exists(root.resolve(name));
+  }
+
+  @Override
+  public Closeable lockForWriting() throws IOException {
+    return FileLocks.lockFile(
+        Files.createDirectories(root).resolve(".lock"), "another backup is writing to " + root);
   }
 
   @Override

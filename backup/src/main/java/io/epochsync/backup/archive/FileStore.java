@@ -1,5 +1,6 @@
 package io.epochsync.backup.archive;
 
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Path;
@@ -34,6 +35,17 @@ public interface FileStore extends AutoCloseable {
 
   /** Returns the content, or null if the file does not exist. */
   byte @Nullable [] readFile(String name) throws IOException;
+
+  boolean hasFile(String name) throws IOException;
+
+  /**
+   * Excludes other writers until the result is closed, if the store has locks.
+   *
+   * @throws IOException if another writer has the lock
+   */
+  default Closeable lockForWriting() throws IOException {
+    return () -> {};
+  }
 
   List<String> listDirectories() throws IOException;
 

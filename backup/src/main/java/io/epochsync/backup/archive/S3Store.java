@@ -90,6 +90,18 @@ record S3Store(S3Client client, String bucket, String prefix) implements FileSto
   }
 
   @Override
+  public boolean hasFile(String name) throws IOException {
+    return runCall(
+        name,
+        () ->
+            client
+                .listObjectsV2(list -> list.bucket(bucket).prefix(prefix + name).maxKeys(1))
+                .contents()
+                .stream()
+                .anyMatch(object -> object.key().equals(prefix + name)));
+  }
+
+  @Override
   public List<String> listDirectories() throws IOException {
     return runCall(
         "",

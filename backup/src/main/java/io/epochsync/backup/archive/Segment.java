@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 public record Segment(
     BackupState state, @Nullable ClusterManifest manifest, List<ExportRecord> records) {
   /** The format of the records follows this level, which {@code stored-format.txt} pins. */
-  private static final int FEATURE_LEVEL = FeatureLevel.DEPENDENT_WRITES;
+  private static final int FEATURE_LEVEL = FeatureLevel.ATOMIC_CALLS;
 
   /** {@code records} is a sequence of encoded {@link ExportRecord}s. */
   static ByteWriter encode(

@@ -6,9 +6,7 @@ import io.epochsync.backup.archive.Archive;
 import io.epochsync.backup.archive.BackupState;
 import io.epochsync.backup.archive.Segment;
 import io.epochsync.backup.archive.Tasks;
-import io.epochsync.core.audit.AuditEvent;
 import io.epochsync.core.export.BackupCatalog;
-import io.epochsync.core.export.ExportEvent;
 import io.epochsync.core.export.ExportRecord;
 import io.epochsync.core.export.RestoreItem;
 import io.epochsync.core.model.Hashes;
@@ -145,12 +143,11 @@ public final class Restorer {
     for (ExportRecord record : segment.records()) {
       teams.addAll(RestorePlanner.listTeams(record.event()));
       String subject = record.event().getSubject();
+      String auditOwner = RestorePlanner.findAuditOwner(record.event());
       // With the directories' hash, some numbers of parts would give each part a single directory.
       int part =
-          record.event() instanceof ExportEvent.Audit(AuditEvent audit)
-              ? subjectPartCount
-                  + hashes.getDirectoryPartition(
-                      RestorePlanner.getAuditOwner(audit), partitionCount)
+          auditOwner != null
+              ? subjectPartCount + hashes.getDirectoryPartition(auditOwner, partitionCount)
               : Math.floorMod(hashes.hashPair(hashes.hashText(subject), 0), subjectPartCount);
       if (part >= firstPart) {
         spill.addRecord(part, record);
@@ -231,7 +228,7 @@ public final class Restorer {
     int start = 0;
     long byteCount = 0;
     for (int index = 0; index < items.size(); index++) {
-      byteCount += items.get(index).estimateBytes();
+      byteCount += items.get(index).countBytes();
       if (byteCount >= BATCH_BYTES || index == items.size() - 1) {
         target.writeBatch(new RestoreBatch(partition, items.subList(start, index + 1)));
         start = index + 1;

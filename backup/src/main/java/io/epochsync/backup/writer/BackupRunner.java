@@ -10,38 +10,52 @@ import io.epochsync.core.export.BackupCatalog;
 import io.epochsync.core.recovery.ClusterManifest;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a target current. It continues the newest complete backup while it takes the next one,
- * deletes those that have expired, and tells the cluster about both. One thread runs it.
+ * deletes those that have expired, and tells the cluster about both. One thread runs it, and a
+ * second one keeps the report current while the first waits for a partition.
  */
 public final class BackupRunner {
   private static final long STEP_MILLIS = 100;
+  private static final long CLOCK_READ_INTERVAL_MILLIS = 10_000;
 
   private final Archive archive;
   private final ExportSource source;
   private final Policy policy;
   private final Consumer<String> log;
-  private final NavigableMap<String, BackupState> backups = new TreeMap<>();
+  private final NavigableMap<String, BackupState> backups = new ConcurrentSkipListMap<>();
   private final NavigableMap<String, Running> writers = new TreeMap<>();
 
+  /** The tasks of replaced backups, which can still be writing a segment. */
+  private final Map<String, Future<?>> stoppedWriters = new HashMap<>();
+
   /** The backups whose files are being deleted, or cannot be read. They are still reported. */
-  private final Map<String, BackupCatalog.Backup> unusableBackups = new TreeMap<>();
+  private final NavigableMap<String, BackupCatalog.Backup> unusableBackups =
+      new ConcurrentSkipListMap<>();
 
   private final Map<String, Future<?>> deletions = new HashMap<>();
   private final ExecutorService threads = Executors.newCachedThreadPool();
   private BackupCatalog.@Nullable Report lastReport;
+
+  /** How far this machine's clock is ahead of the cluster's, or 0. */
+  private volatile long clockLeadMillis;
+
+  private long clockReadMillis;
 
   /**
    * When backups start and expire.
@@ -64,10 +78,17 @@ public final class BackupRunner {
 
   /** Runs until the thread is interrupted, a failure is permanent, or the policy ends it. */
   public void run() throws IOException {
-    try (threads) {
+    try (var _ = archive.store().lockForWriting();
+        threads) {
       try {
+        readClock();
+        loadBackups();
+        Future<?> reporter = threads.submit(this::reportContinuously);
         resumeBackups();
         while (runStep()) {
+          if (reporter.isDone()) {
+            Tasks.awaitResult(reporter);
+          }
           Tasks.sleepMillis(STEP_MILLIS);
         }
       } finally {
@@ -76,13 +97,35 @@ public final class BackupRunner {
     }
   }
 
-  private void resumeBackups() throws IOException {
+  /** Purges have the cluster's time, and a clock that is ahead would also delete backups early. */
+  private long readClock() throws IOException {
+    if (Math.abs(System.currentTimeMillis() - clockReadMillis) >= CLOCK_READ_INTERVAL_MILLIS) {
+      long clusterMillis = source.readClockMillis();
+      clockReadMillis = System.currentTimeMillis();
+      clockLeadMillis = Math.max(0, clockReadMillis - clusterMillis);
+    }
+    return getTimeMillis();
+  }
+
+  private long getTimeMillis() {
+    return System.currentTimeMillis() - clockLeadMillis;
+  }
+
+  private Void reportContinuously() throws IOException {
+    while (true) {
+      Tasks.sleepMillis(STEP_MILLIS);
+      reportBackups();
+    }
+  }
+
+  private void loadBackups() throws IOException {
     IOException damage = null;
+    List<String> abandonedIds = new ArrayList<>();
     for (String id : archive.listIds()) {
       try {
         BackupState state = archive.readState(id);
         if (state == null) {
-          archive.deleteBackup(id);
+          abandonedIds.add(id);
         } else {
           backups.put(id, state);
         }
@@ -97,7 +140,19 @@ public final class BackupRunner {
     if (damage != null && backups.isEmpty()) {
       throw damage;
     }
+    for (String id : abandonedIds) {
+      if (backups.isEmpty()) {
+        // The cluster recognizes a target by a backup that was in its previous report.
+        long startedMillis = Archive.parseStartMillis(id);
+        unusableBackups.put(id, new BackupCatalog.Backup(startedMillis, startedMillis));
+      } else {
+        archive.deleteBackup(id);
+      }
+    }
     checkCluster(source.readManifest());
+  }
+
+  private void resumeBackups() throws IOException {
     String newestComplete = findNewestComplete();
     for (BackupState state : backups.values()) {
       if (state.isComplete()
@@ -113,12 +168,15 @@ public final class BackupRunner {
 
   /** Returns false once the policy ends the run. */
   private boolean runStep() throws IOException {
+    long nowMillis = readClock();
     boolean hasCompleted = collectStates();
     String newestComplete = findNewestComplete();
     if (newestComplete != null) {
-      writers.headMap(newestComplete).values().forEach(running -> running.task.cancel(true));
+      writers.headMap(newestComplete).forEach(this::stopWriter);
       writers.headMap(newestComplete).clear();
-      deleteExpiredBackups(newestComplete);
+      if (hasExpiredBackup(newestComplete, nowMillis) && isClusterOpen()) {
+        deleteExpiredBackups(newestComplete, nowMillis);
+      }
     }
     if (hasCompleted && !policy.isContinuous) {
       collectDeletions(true);
@@ -127,13 +185,21 @@ public final class BackupRunner {
     }
     collectDeletions(false);
     BackupState newest = writers.isEmpty() ? null : backups.get(writers.lastKey());
-    if (newest == null
-        || (newest.isComplete()
-            && System.currentTimeMillis() - newest.startedMillis() >= policy.interval.toMillis())) {
+    if (newest == null || (newest.isComplete() && isSnapshotDue(newest, nowMillis))) {
       startBackup();
     }
     reportBackups();
     return true;
+  }
+
+  private boolean isSnapshotDue(BackupState newest, long nowMillis) {
+    return nowMillis - newest.startedMillis() >= policy.interval.toMillis()
+        || isDatedAfter(newest, nowMillis);
+  }
+
+  /** Returns whether the clock that dated {@code state} was ahead of that of {@code timeMillis}. */
+  private static boolean isDatedAfter(BackupState state, long timeMillis) {
+    return state.startedMillis() > timeMillis + BackupCatalog.MAX_CLOCK_SKEW_MILLIS;
   }
 
   /** Returns whether a backup has become complete. */
@@ -158,16 +224,22 @@ public final class BackupRunner {
 
   private void startBackup() throws IOException {
     List<String> cursors = source.startSnapshot();
+    long startedMillis = readClock();
     ClusterManifest manifest = source.readManifest();
     checkCluster(manifest);
     // The newest backup must sort last, also after a clock was set back.
-    long startedMillis =
-        Math.max(
-            System.currentTimeMillis(),
-            backups.isEmpty() ? 0 : backups.lastEntry().getValue().startedMillis() + 1);
+    long idMillis =
+        Stream.concat(backups.keySet().stream(), unusableBackups.keySet().stream())
+            .mapToLong(id -> Archive.parseStartMillis(id) + 1)
+            .reduce(startedMillis, Math::max);
     BackupState state =
         BackupState.start(
-            manifest, startedMillis, describeNewBackup(startedMillis).expiresMillis(), cursors);
+            Archive.createId(idMillis),
+            manifest,
+            startedMillis,
+            describeNewBackup(startedMillis).expiresMillis(),
+            cursors);
+    archive.repairHead(state);
     backups.put(state.id(), state);
     // The cluster must know the backup before that has any data.
     reportBackups();
@@ -190,7 +262,8 @@ public final class BackupRunner {
   }
 
   private void checkHistory(BackupState state, List<String> cursors) throws IOException {
-    new RestoreDetector(source, log).checkCursors(backups.headMap(state.id(), true), cursors);
+    new RestoreDetector(archive, source, log)
+        .checkCursors(backups.headMap(state.id(), true), cursors);
   }
 
   private void startWriter(BackupState state) {
@@ -198,25 +271,53 @@ public final class BackupRunner {
     writers.put(state.id(), new Running(writer, threads.submit(writer::run)));
   }
 
-  private void deleteExpiredBackups(String newestComplete) {
-    long nowMillis = System.currentTimeMillis();
+  private void stopWriter(String id, Running running) {
+    running.writer.stop();
+    stoppedWriters.put(id, running.task);
+  }
+
+  private boolean hasExpiredBackup(String newestComplete, long nowMillis) {
+    return Stream.concat(
+            backups.headMap(newestComplete).values().stream().map(BackupState::expiresMillis),
+            unusableBackups.headMap(newestComplete).values().stream()
+                .map(BackupCatalog.Backup::expiresMillis))
+        .anyMatch(expiresMillis -> expiresMillis <= nowMillis);
+  }
+
+  /** Until the cluster is opened, the operator needs the backups that have its lost changes. */
+  private boolean isClusterOpen() throws IOException {
+    boolean isClosed = Boolean.TRUE.equals(source.readManifest().isClosed());
+    if (isClosed) {
+      Tasks.sleepMillis(SegmentBuilder.ROUND_MILLIS);
+    }
+    return !isClosed;
+  }
+
+  private synchronized void deleteExpiredBackups(String newestComplete, long nowMillis) {
     for (BackupState state : List.copyOf(backups.headMap(newestComplete).values())) {
       if (state.expiresMillis() <= nowMillis) {
         backups.remove(state.id());
-        unusableBackups.put(state.id(), describeBackup(state));
+        unusableBackups.put(
+            state.id(), new BackupCatalog.Backup(findStartMillis(state), state.expiresMillis()));
       }
     }
-    unusableBackups.forEach(
-        (id, backup) -> {
-          if (backup.expiresMillis() <= nowMillis && id.compareTo(newestComplete) < 0) {
-            deletions.computeIfAbsent(id, this::startDeletion);
-          }
-        });
+    unusableBackups
+        .headMap(newestComplete)
+        .forEach(
+            (id, backup) -> {
+              if (backup.expiresMillis() <= nowMillis) {
+                deletions.computeIfAbsent(id, this::startDeletion);
+              }
+            });
   }
 
   private Future<?> startDeletion(String id) {
+    Future<?> writer = stoppedWriters.remove(id);
     return threads.submit(
         () -> {
+          if (writer != null) {
+            Tasks.awaitResult(writer);
+          }
           archive.deleteBackup(id);
           return true;
         });
@@ -232,7 +333,10 @@ public final class BackupRunner {
     }
   }
 
-  private void reportBackups() throws IOException {
+  private synchronized void reportBackups() throws IOException {
+    if (backups.isEmpty()) {
+      return;
+    }
     String newestComplete = findNewestComplete();
     BackupCatalog.Report report =
         new BackupCatalog.Report(
@@ -241,7 +345,7 @@ public final class BackupRunner {
                 ? backups.firstEntry().getValue().startedMillis()
                 : requireNonNull(backups.get(newestComplete)).getArchivedMillis(),
             Stream.concat(
-                    backups.values().stream().map(this::describeBackup),
+                    backups.values().stream().flatMap(this::describeBackup),
                     unusableBackups.values().stream())
                 .toList());
     if (!report.equals(lastReport)) {
@@ -266,15 +370,27 @@ public final class BackupRunner {
    * A backup stays until a later one is complete. The expiry allows the next snapshot a whole
    * interval, and moves before it is reached.
    */
-  private BackupCatalog.Backup describeBackup(BackupState state) {
+  private Stream<BackupCatalog.Backup> describeBackup(BackupState state) {
     boolean isReplaced =
         backups.tailMap(state.id(), false).values().stream().anyMatch(BackupState::isComplete);
     long intervalMillis = Math.max(1, policy.interval.toMillis());
     long passedIntervalCount =
-        Math.max(0, System.currentTimeMillis() - state.startedMillis()) / intervalMillis;
+        Math.max(0, getTimeMillis() - state.startedMillis()) / intervalMillis;
     long replacementMillis =
         isReplaced ? 0 : state.startedMillis() + (passedIntervalCount + 2) * intervalMillis;
-    return new BackupCatalog.Backup(
-        state.startedMillis(), Math.max(state.expiresMillis(), replacementMillis));
+    long expiresMillis = Math.max(state.expiresMillis(), replacementMillis);
+    // The cluster recognizes the target by the recorded start, so that is reported too.
+    return LongStream.of(state.startedMillis(), findStartMillis(state))
+        .distinct()
+        .mapToObj(startedMillis -> new BackupCatalog.Backup(startedMillis, expiresMillis));
+  }
+
+  /** A backup precedes all later ones, also if a clock that was ahead has dated it. */
+  private long findStartMillis(BackupState state) {
+    return backups.tailMap(state.id(), false).values().stream()
+        .mapToLong(BackupState::startedMillis)
+        .filter(laterMillis -> isDatedAfter(state, laterMillis))
+        .min()
+        .orElse(state.startedMillis());
   }
 }

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a {@link SegmentBuilder} in real time, and its reads on pools of threads. One thread runs
- * it, and any thread may call {@link #getState}.
+ * it, and any thread may call {@link #getState} and {@link #stop}.
  */
 final class BackupWriter implements SegmentBuilder.Reader {
   /** Snapshots are bulk reads, which must leave the nodes' workers to the tablets. */
@@ -41,6 +41,7 @@ final class BackupWriter implements SegmentBuilder.Reader {
   private final BlockingQueue<Future<Runnable>> completions = new LinkedBlockingQueue<>();
 
   private volatile BackupState state;
+  private volatile boolean isStopped;
   private int runningReadCount;
 
   BackupWriter(Archive archive, ExportSource source, BackupState state) {
@@ -54,11 +55,16 @@ final class BackupWriter implements SegmentBuilder.Reader {
     return state;
   }
 
-  /** Archives until the thread is interrupted, or returns the cursors when the backup has ended. */
+  /** Makes {@link #run} return after its round. An interrupt could leave an upload running. */
+  void stop() {
+    isStopped = true;
+  }
+
+  /** Archives until it is stopped or the backup has ended, and returns the cursors. */
   List<String> run() throws IOException {
     try {
       SegmentBuilder builder = new SegmentBuilder(archive, state, this, System::currentTimeMillis);
-      while (!builder.hasEnded()) {
+      while (!builder.hasEnded() && !isStopped) {
         runRound(builder);
       }
       return builder.listCursors();

@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 public interface ExportSource {
   ClusterManifest readManifest() throws IOException;
 
+  /** Returns the time by a node's clock, rounded up to a second. */
+  long readClockMillis() throws IOException;
+
   /** Returns the first cursor of each stream. */
   List<String> startSnapshot() throws IOException;
 

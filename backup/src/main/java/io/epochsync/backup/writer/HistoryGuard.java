@@ -21,8 +21,14 @@ final class HistoryGuard {
   private long[] archivedTerms;
   private int checkNumber;
 
-  /** A declared loss of nodes shortens only some logs, and can have happened during a pause. */
+  /**
+   * A declared loss of nodes shortens only some logs. One can have happened during a pause, until
+   * the manifest shows otherwise.
+   */
   private boolean requiresEveryStream;
+
+  /** Whether a stream has answered in an archived term during this check. */
+  private boolean hasArchivedTerm;
 
   private boolean hasChangedTerm;
 
@@ -55,6 +61,17 @@ final class HistoryGuard {
     return hasChangedTerm;
   }
 
+  /** Records whether a node was declared lost since the previous manifest of the backup. */
+  void recordLoss(boolean hasLostNode) {
+    if (hasLostNode) {
+      requiresEveryStream = true;
+      startCheck();
+    } else {
+      requiresEveryStream = false;
+      finishCheckIfPermitted();
+    }
+  }
+
   void recordManifest(boolean isChanged, int requestCheckNumber) {
     if (isChanged && isConfirmed()) {
       startCheck();
@@ -72,9 +89,8 @@ final class HistoryGuard {
       unconfirmedStreams.clear(stream);
       if (term == archivedTerms[stream]) {
         hasChangedTerm = false;
-        if (!requiresEveryStream) {
-          unconfirmedStreams.clear();
-        }
+        hasArchivedTerm = true;
+        finishCheckIfPermitted();
       }
     }
   }
@@ -86,7 +102,14 @@ final class HistoryGuard {
     hasChangedTerm = false;
   }
 
+  private void finishCheckIfPermitted() {
+    if (hasArchivedTerm && !requiresEveryStream) {
+      unconfirmedStreams.clear();
+    }
+  }
+
   private void startCheck() {
+    hasArchivedTerm = false;
     checkNumber++;
     unconfirmedStreams.set(0, terms.length + 1);
   }

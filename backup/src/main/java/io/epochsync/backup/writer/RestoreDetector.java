@@ -1,8 +1,10 @@
 package io.epochsync.backup.writer;
 
+import io.epochsync.backup.archive.Archive;
 import io.epochsync.backup.archive.BackupState;
 import io.epochsync.core.recovery.ClusterManifest;
 import java.io.IOException;
+import java.util.Collection;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.function.Consumer;
@@ -11,7 +13,7 @@ import java.util.function.Consumer;
  * Closes a cluster that has lost a part of a backup's history without a declaration. The cluster
  * cannot tell such a restore from a restart, and would serve what was purged or revoked since.
  */
-record RestoreDetector(ExportSource source, Consumer<String> log) {
+record RestoreDetector(Archive archive, ExportSource source, Consumer<String> log) {
   /**
    * Declares a restore if one of {@code cursors} is lost.
    *
@@ -27,15 +29,31 @@ record RestoreDetector(ExportSource source, Consumer<String> log) {
     }
   }
 
-  /** A declaration starts a history that no earlier backup has. A copy can precede any of those. */
+  /**
+   * Returns whether one of {@code backups} has the history {@code historyId}, or follows it. A copy
+   * can be from any such history, and a declaration starts a new one.
+   */
+  private boolean isEarlierHistory(Collection<BackupState> backups, long historyId)
+      throws IOException {
+    for (BackupState backup : backups) {
+      if (backup.historyId() == historyId) {
+        return true;
+      }
+      ClusterManifest manifest = archive.readFirstManifest(backup);
+      if (manifest != null
+          && manifest.restores().stream().anyMatch(restore -> restore.id() == historyId)) {
+        return true;
+      }
+    }
+    return historyId == 0;
+  }
+
   private void declareUnlessKnown(NavigableMap<String, BackupState> backups) throws IOException {
     BackupState backup = backups.lastEntry().getValue();
     ClusterManifest cluster = source.readManifest();
-    long historyId = cluster.getHistoryId();
     if (cluster.dataId() != backup.dataId()
         || cluster.isAwaitingRestore()
-        || (historyId != 0
-            && backups.values().stream().noneMatch(state -> state.historyId() == historyId))) {
+        || !isEarlierHistory(backups.reversed().values(), cluster.getHistoryId())) {
       return;
     }
 
@@ -48,7 +66,7 @@ record RestoreDetector(ExportSource source, Consumer<String> log) {
         "The cluster is now closed to tablets. Repeat the access changes and purges that 'epochsync"
             + " backup audit TARGET --backup "
             + backup.id()
-            + " --since TIME_OF_THE_COPY' lists and any later ones, then run 'epochsync admin"
+            + " --since A_MINUTE_BEFORE_THE_COPY' lists and any later ones, then run 'epochsync admin"
             + " restore open'; see docs/restore-rules.md");
   }
 }

@@ -48,6 +48,7 @@ public final class SegmentBuilder {
 
   private @Nullable ClusterManifest changedManifest;
   private byte[] encodedManifest = {};
+  private int lostNodeCount;
   private long manifestMillis;
   private long segmentMillis;
   private int patientReadCount;
@@ -83,6 +84,7 @@ public final class SegmentBuilder {
 
     if (state.segmentCount() > 0) {
       archive.repairHead(state);
+      lostNodeCount = getLostNodeCount(archive.readFirstManifest(state));
     }
     if (!state.isComplete()) {
       MissingPatients missing = new MissingPatients();
@@ -211,11 +213,20 @@ public final class SegmentBuilder {
     manifestMillis = startMillis;
     byte[] encoded = ClusterManifest.CODEC.encode(manifest);
     boolean isChanged = !Arrays.equals(encoded, encodedManifest);
+    boolean hasLostNode = getLostNodeCount(manifest) > lostNodeCount;
+    if (hasLostNode || encodedManifest.length == 0) {
+      lostNodeCount = getLostNodeCount(manifest);
+      guard.recordLoss(hasLostNode);
+    }
     if (isChanged) {
       encodedManifest = encoded;
       changedManifest = manifest;
     }
     guard.recordManifest(isChanged, checkNumber);
+  }
+
+  private static int getLostNodeCount(@Nullable ClusterManifest manifest) {
+    return manifest == null ? 0 : Objects.requireNonNullElse(manifest.lostNodeCount(), 0);
   }
 
   private void addRecords(List<ExportRecord> newRecords) {

@@ -21,9 +21,12 @@ import java.net.http.HttpResponse;
 import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -105,6 +108,28 @@ final class AdminClient {
       byte[] body,
       List<String> preferredUrls)
       throws IOException {
+    return sendRequest(method, path, contentType, accept, body, preferredUrls).body();
+  }
+
+  /** Returns the time by a node's clock, rounded down to a second. */
+  Instant readServerTime() throws IOException {
+    String date =
+        sendRequest(
+                "GET", "/session", "application/json", "application/json", new byte[0], List.of())
+            .headers()
+            .firstValue("Date")
+            .orElseThrow(() -> new IOException("the response to GET /session has no Date header"));
+    return DateTimeFormatter.RFC_1123_DATE_TIME.parse(date, Instant::from);
+  }
+
+  private HttpResponse<byte[]> sendRequest(
+      String method,
+      String path,
+      String contentType,
+      String accept,
+      byte[] body,
+      List<String> preferredUrls)
+      throws IOException {
     HttpRequest.Builder request =
         HttpRequest.newBuilder()
             .header("Accept", accept)
@@ -119,6 +144,7 @@ final class AdminClient {
             new Backoff(new Backoff.Policy(100, 2000), Math::random));
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     boolean isTokenRenewed = false;
+    Set<String> untrustedUrls = new HashSet<>();
     while (true) {
       String baseUrl = route.getBaseUrl();
       URI uri = URI.create(BaseUrls.requireSecure(baseUrl) + PATH_PREFIX + path);
@@ -141,7 +167,7 @@ final class AdminClient {
         HttpResponse<byte[]> response = attempt.join();
         if (response.statusCode() == 200) {
           preferredIndex = Math.max(0, baseUrls.indexOf(baseUrl));
-          return response.body();
+          return response;
         }
         problem =
             ResponseDecoder.decodeProblem(
@@ -152,11 +178,16 @@ final class AdminClient {
           problem = adoptServerTime(Json.MAPPER.readTree(response.body()));
         }
       } catch (CompletionException e) {
-        problem = describeFailure(baseUrl, requireNonNull(e.getCause()));
+        problem = describeFailure(baseUrl, requireNonNull(e.getCause()), untrustedUrls);
       }
       if (problem.hasCode(ErrorCode.UNAUTHENTICATED) && !isTokenRenewed) {
         isTokenRenewed = true;
-        token = tokenSource.readToken();
+        try {
+          token = tokenSource.readToken();
+        } catch (IOException | IllegalArgumentException e) {
+          // The file can be empty or absent while it is being replaced.
+          output.printDiagnostic("Cannot renew the token: " + e.getMessage());
+        }
         if (!token.equals(sentToken)) {
           continue;
         }
@@ -230,15 +261,21 @@ final class AdminClient {
     return Problem.withoutResponse(refusal.path("detail").asText());
   }
 
-  private static Problem describeFailure(String baseUrl, Throwable failure) throws IOException {
+  /** A certificate's failure is permanent only once {@code untrustedUrls} has every base URL. */
+  private Problem describeFailure(String baseUrl, Throwable failure, Set<String> untrustedUrls)
+      throws IOException {
     for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
       if (cause instanceof CertificateException) {
-        throw new IOException(
+        String detail =
             "the certificate of "
                 + baseUrl
                 + " is not trusted (see --authority-file): "
-                + cause.getMessage(),
-            failure);
+                + cause.getMessage();
+        untrustedUrls.add(baseUrl);
+        if (untrustedUrls.containsAll(baseUrls)) {
+          throw new IOException(detail, failure);
+        }
+        return Problem.withoutResponse(detail);
       }
     }
     return Problem.withoutResponse(

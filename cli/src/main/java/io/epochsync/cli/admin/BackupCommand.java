@@ -5,10 +5,10 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.epochsync.backup.archive.Archive;
 import io.epochsync.backup.archive.BackupKey;
 import io.epochsync.backup.archive.BackupState;
-import io.epochsync.backup.archive.DamagedBackupException;
 import io.epochsync.backup.restore.Restorer;
 import io.epochsync.backup.writer.BackupRunner;
 import io.epochsync.core.audit.AuditEvent;
+import io.epochsync.core.audit.AuditOrder;
 import io.epochsync.core.export.ExportEvent;
 import io.epochsync.core.export.ExportRecord;
 import io.epochsync.core.recovery.ClusterManifest;
@@ -22,7 +22,6 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.time.OffsetDateTime;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -82,10 +81,7 @@ public final class BackupCommand {
     try (cluster;
         Archive archive = archiveOptions.openArchive()) {
       new BackupRunner(
-              archive,
-              new ClusterExport(cluster.createClient(output), output, !isOnce),
-              policy,
-              output::printDiagnostic)
+              archive, new ClusterExport(cluster, output, !isOnce), policy, output::printDiagnostic)
           .run();
     }
   }
@@ -117,26 +113,24 @@ public final class BackupCommand {
               description = "Start at this RFC 3339 time.")
           OffsetDateTime since)
       throws IOException {
-    long sinceMillis = since.toInstant().toEpochMilli();
-    List<AuditEvent> events = new ArrayList<>();
+    AuditOrder order = new AuditOrder(since.toInstant().toEpochMilli());
     try (Archive archive = archiveOptions.openArchive()) {
       archive.readSegments(
           Restorer.selectBackup(archive, backupId),
           segment -> {
             for (ExportRecord record : segment.records()) {
-              if (record.event() instanceof ExportEvent.Audit(AuditEvent event)
-                  && event.timeMillis() >= sinceMillis) {
-                events.add(event);
+              if (record.event() instanceof ExportEvent.Audit(AuditEvent event)) {
+                order.addEvent(event);
               }
             }
           });
     }
-    events.sort(Comparator.comparingLong(AuditEvent::timeMillis));
 
     Output.Listing listing = createOutput().beginListing("events");
     listing.printRows(
         Json.MAPPER.readTree(
-            Documents.encode(events.stream().map(AuditDocuments::describeEvent).toList())));
+            Documents.encode(
+                order.listEvents().stream().map(AuditDocuments::describeEvent).toList())));
     listing.finish();
   }
 
@@ -146,21 +140,9 @@ public final class BackupCommand {
     ArrayNode rows = Json.MAPPER.createArrayNode();
     List<String> problems = new ArrayList<>();
     try (Archive archive = archiveOptions.openArchive()) {
-      boolean hasCompleteBackup = false;
-      for (String id : archive.listIds()) {
-        try {
-          BackupState state = archive.readState(id);
-          if (state != null) {
-            if (mustVerify) {
-              archive.readSegments(state, _ -> {});
-            }
-            describeBackup(state, rows.addObject());
-            hasCompleteBackup |= state.isComplete();
-          }
-        } catch (DamagedBackupException e) {
-          problems.add(e.getMessage());
-        }
-      }
+      List<BackupState> states = archive.readStates(mustVerify, problems::add);
+      states.forEach(state -> describeBackup(state, rows.addObject()));
+      boolean hasCompleteBackup = states.stream().anyMatch(BackupState::isComplete);
       if (mustVerify && !hasCompleteBackup && problems.isEmpty()) {
         problems.add(archive.store().getLocation() + " has no complete backup");
       }

@@ -26,13 +26,20 @@ final class ClusterExport implements ExportMerger.Source, ExportSource, RestoreT
   private final AdminClient client;
   private final Output output;
   private final boolean waitsForever;
+  private final boolean hasTokenFile;
+  private volatile boolean wasAuthenticated;
 
   /** Where each stream's last page said to ask next, leader first. */
   private final Map<Integer, List<String>> replicasByStream = new ConcurrentHashMap<>();
 
-  /** With {@code waitsForever}, the client's timeout does not end a call. */
-  ClusterExport(AdminClient client, Output output, boolean waitsForever) {
-    this.client = client;
+  private interface Call<T> {
+    T send() throws IOException;
+  }
+
+  /** With {@code waitsForever}, neither a timeout nor a late renewal of the token ends a call. */
+  ClusterExport(ClusterOptions cluster, Output output, boolean waitsForever) throws IOException {
+    client = cluster.createClient(output);
+    hasTokenFile = cluster.hasTokenFile();
     this.output = output;
     this.waitsForever = waitsForever;
   }
@@ -40,6 +47,11 @@ final class ClusterExport implements ExportMerger.Source, ExportSource, RestoreT
   @Override
   public ClusterManifest readManifest() throws IOException {
     return ClusterManifest.CODEC.decode(sendBinary("GET", "/cluster/manifest", new byte[0]));
+  }
+
+  @Override
+  public long readClockMillis() throws IOException {
+    return repeatCall(client::readServerTime).plusSeconds(1).toEpochMilli();
   }
 
   @Override
@@ -174,11 +186,19 @@ final class ClusterExport implements ExportMerger.Source, ExportSource, RestoreT
   private byte[] sendRequest(
       String method, String path, String contentType, String accept, byte[] body, List<String> urls)
       throws IOException {
+    return repeatCall(() -> client.sendBytes(method, path, contentType, accept, body, urls));
+  }
+
+  private <T> T repeatCall(Call<T> call) throws IOException {
     while (true) {
       try {
-        return client.sendBytes(method, path, contentType, accept, body, urls);
+        T result = call.send();
+        wasAuthenticated = true;
+        return result;
       } catch (AdminClient.RequestException e) {
-        if (!waitsForever || !e.problem.isTransient()) {
+        boolean awaitsToken =
+            hasTokenFile && wasAuthenticated && e.problem.hasCode(ErrorCode.UNAUTHENTICATED);
+        if (!waitsForever || !(e.problem.isTransient() || awaitsToken)) {
           throw e;
         }
         output.printProgress("Waiting for the cluster: " + e.problem);

@@ -76,6 +76,10 @@ final class ClusterOptions implements AutoCloseable {
     }
   }
 
+  boolean hasTokenFile() {
+    return tokenFile != null;
+  }
+
   AdminClient createClient(Output output) throws IOException {
     if (timeoutSeconds < 1) {
       throw new IllegalArgumentException(

@@ -1,5 +1,6 @@
 package io.epochsync.cli.admin;
 
+import io.epochsync.backup.archive.FileLocks;
 import java.io.BufferedOutputStream;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
@@ -7,7 +8,6 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -57,17 +57,33 @@ public final class ExportCommand implements Callable<Integer> {
     if (checkpointFile == null && isFile) {
       checkpointFile = Path.of(outputName + ".checkpoint");
     }
+    // A checkpoint is replaced, so its lock needs a file of its own.
+    try (var _ =
+            checkpointFile == null
+                ? null
+                : FileLocks.lockFile(
+                    Path.of(checkpointFile + ".lock"),
+                    "another export is using " + checkpointFile);
+        FileChannel file = isFile ? openFile() : null) {
+      if (file != null) {
+        FileLocks.lockChannel(file, "another export is writing to " + outputFile);
+      }
+      continueExport(file, outputName);
+    }
+    return 0;
+  }
+
+  private void continueExport(@Nullable FileChannel file, String outputName) throws IOException {
     ExportCheckpoint checkpoint =
         checkpointFile == null ? null : ExportCheckpoint.read(checkpointFile);
     boolean isContinued = checkpoint != null && checkpoint.output().equals(outputName);
-    if (isFile && !isContinued && Files.exists(outputFile) && Files.size(outputFile) > 0) {
+    if (file != null && !isContinued && file.size() > 0) {
       throw new IOException(
           outputFile + " is not empty, and " + checkpointFile + " does not continue it");
     }
     Output output = new Output(spec.commandLine().getOut(), spec.commandLine().getErr(), false);
-    try (ClusterOptions options = cluster;
-        FileChannel file = isFile ? openFile() : null) {
-      ClusterExport source = new ClusterExport(options.createClient(output), output, isFollowing);
+    try (ClusterOptions options = cluster) {
+      ClusterExport source = new ClusterExport(options, output, isFollowing);
       if (checkpoint == null) {
         checkpoint = createCheckpoint(source.startSnapshot());
       } else if (file != null) {
@@ -76,7 +92,6 @@ public final class ExportCommand implements Callable<Integer> {
       }
       writeEvents(source, checkpoint, file, outputName);
     }
-    return 0;
   }
 
   private FileChannel openFile() throws IOException {
@@ -105,7 +120,7 @@ public final class ExportCommand implements Callable<Integer> {
                 ? new FileOutputStream(FileDescriptor.out)
                 : Channels.newOutputStream(file),
             1 << 16);
-    try (ExportMerger merger = new ExportMerger(source, start, lines)) {
+    try (ExportMerger merger = new ExportMerger(new SnapshotFilter(source), start, lines)) {
       for (long dueNanos = System.nanoTime(); ; merger.advance()) {
         boolean isFinished = !isFollowing && merger.isCurrent();
         lines.flush();

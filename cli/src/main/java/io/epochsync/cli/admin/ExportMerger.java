@@ -175,8 +175,10 @@ final class ExportMerger implements AutoCloseable {
         sequences.putIfAbsent(event.patient(), NO_STATE);
       }
     }
-    output.write(event.text());
-    output.write('\n');
+    if (event.text() != null) {
+      output.write(event.text());
+      output.write('\n');
+    }
     return true;
   }
 

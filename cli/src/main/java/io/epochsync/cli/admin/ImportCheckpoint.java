@@ -14,9 +14,9 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The batches that an unfinished import has completed, as one SHA-256 digest a line. A batch is
- * identified by its content, so editing the input cannot cause a line to be skipped. Losing the
- * file only costs time, so it is not fsynced.
+ * The batches that an unfinished import has completed, as one SHA-256 digest a line. The next run
+ * does not report their patients as skipped. Losing the file only adds such notices, so it is not
+ * fsynced.
  */
 final class ImportCheckpoint {
   private static final String HEADER = "epochsync import checkpoint 1";

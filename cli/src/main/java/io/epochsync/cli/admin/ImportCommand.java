@@ -67,7 +67,6 @@ final class ImportCommand extends AdminSubcommand implements Callable<Integer> {
   private long createdCount;
   private long filledCount;
   private long existingCount;
-  private boolean isCheckpointVerified;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -85,10 +84,6 @@ final class ImportCommand extends AdminSubcommand implements Callable<Integer> {
       for (; !lines.isEmpty(); lines = reader.readBatch(BATCH_LINE_COUNT)) {
         byte[] body = joinLines(lines);
         String digest = ImportCheckpoint.computeDigest(body);
-        if (checkpoint.contains(digest) && isCheckpointVerified) {
-          existingCount += lines.size();
-          continue;
-        }
         List<ImportLine> summaries =
             lines.stream().map(line -> ImportLine.parse(line.content())).toList();
         Set<String> patients = summaries.stream().map(ImportLine::patient).collect(toSet());
@@ -96,17 +91,13 @@ final class ImportCommand extends AdminSubcommand implements Callable<Integer> {
             .allMatch(earlier -> Collections.disjoint(earlier.patients, patients))) {
           finishUploads(0, checkpoint, errors);
         }
-        Upload upload =
+        uploads.add(
             new Upload(
                 lines,
                 summaries,
                 patients,
                 digest,
-                executor.submit(() -> client.send("POST", path, "application/x-ndjson", body)));
-        if (checkpoint.contains(digest)) {
-          verifyCheckpoint(upload, checkpoint);
-        }
-        uploads.add(upload);
+                executor.submit(() -> client.send("POST", path, "application/x-ndjson", body))));
         finishUploads(CONCURRENT_REQUEST_COUNT - 1, checkpoint, errors);
       }
       finishUploads(0, checkpoint, errors);
@@ -121,20 +112,6 @@ final class ImportCommand extends AdminSubcommand implements Callable<Integer> {
         Map.of("skipped", skippedLines));
   }
 
-  /** Repeats one completed batch, which shows whether the checkpoint is for another cluster. */
-  private void verifyCheckpoint(Upload upload, ImportCheckpoint checkpoint)
-      throws IOException, InterruptedException {
-    isCheckpointVerified = true;
-    if (awaitResponse(upload).path("existing").asInt() == upload.lines().size()) {
-      getOutput().printDiagnostic("Resuming an interrupted import.");
-    } else {
-      getOutput()
-          .printDiagnostic(
-              "The cluster lacks patients that the checkpoint lists, so every line is sent.");
-      checkpoint.clear();
-    }
-  }
-
   private void finishUploads(int maxRemainingCount, ImportCheckpoint checkpoint, LineErrors errors)
       throws IOException, InterruptedException {
     while (uploads.size() > maxRemainingCount) {
@@ -146,6 +123,14 @@ final class ImportCommand extends AdminSubcommand implements Callable<Integer> {
       createdCount += response.path("created").asLong();
       existingCount += response.path("existing").asLong();
       filledCount += response.path("filled").asLong();
+      // A completed batch is sent again, because a restore can have lost any of its patients.
+      if (checkpoint.contains(upload.digest())) {
+        if (response.path("existing").asInt() == upload.lines().size()) {
+          continue;
+        }
+        getOutput().printDiagnostic("The cluster lacked patients that the checkpoint lists.");
+        checkpoint.clear();
+      }
       for (JsonNode skipped : response.path("skipped")) {
         long lineNumber = upload.getLineNumber(skipped);
         errors.printNotice(

@@ -46,7 +46,7 @@ public final class RestoreCommand implements Callable<Integer> {
     try (ClusterOptions options = cluster;
         Archive archive = archiveOptions.openArchive()) {
       BackupState backup = Restorer.selectBackup(archive, backupId);
-      ClusterExport target = new ClusterExport(options.createClient(output), output, false);
+      ClusterExport target = new ClusterExport(options, output, false);
       Restorer.Result result =
           new Restorer(archive, backup, target, output::printProgress)
               .restoreBackup(temporaryDirectory);

@@ -1,5 +1,6 @@
 package io.epochsync.cli.admin;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.Map;
 import picocli.CommandLine.Command;
@@ -20,13 +21,21 @@ final class RestoreCommands extends AdminSubcommand {
                   "The nodes were resumed from memory snapshots, so no earlier cursor is trusted.")
           boolean isMemoryResumed)
       throws IOException {
+    JsonNode result =
+        getClient()
+            .send(
+                "POST",
+                "/cluster/restores",
+                Map.of("name", name, "isMemoryResumed", isMemoryResumed));
+    if (!getClient().send("GET", "/cluster").path("isClosed").asBoolean()) {
+      throw new IOException(
+          "the cluster is open to tablets, because it was opened after the restore "
+              + name
+              + "; declare another restore with a new name");
+    }
     getOutput()
         .printResult(
-            getClient()
-                .send(
-                    "POST",
-                    "/cluster/restores",
-                    Map.of("name", name, "isMemoryResumed", isMemoryResumed)),
+            result,
             "The cluster is closed to tablets. Repeat the lost access changes and purges, then run 'admin restore open'.");
   }
 

@@ -110,8 +110,23 @@ final class AdminCommandTest {
     Path file = interruptImport();
     assertThat(admin.runSuccessfully("import", file)).contains("created: 1000", "existing: 9000");
     assertThat(importedLines).hasSize(10_000);
-    assertThat(requestCount).hasValue(2);
     assertThat(Path.of(file + ".checkpoint")).doesNotExist();
+  }
+
+  @Test
+  void resumedImportSendsAPatientThatARestoreHasLost() throws IOException {
+    Path file = interruptImport();
+    importedLines.remove("p4500");
+    assertThat(admin.runSuccessfully("import", file)).contains("created: 1001");
+    assertThat(importedLines).hasSize(10_000);
+  }
+
+  @Test
+  void declarationOfAnOpenedRestoreFails() {
+    server.createContext(
+        "/v1/admin/cluster",
+        exchange -> sendResponse(exchange, 200, "{\"changed\":false,\"isClosed\":false}"));
+    assertThat(admin.runUnsuccessfully("restore declare drill")).contains("the cluster is open");
   }
 
   @Test

@@ -151,7 +151,15 @@ record NodeClusterService(
   public CompletableFuture<ClusterManifest> readManifest() {
     return ApiCalls.runOnLoop(
         loop,
-        () -> controller.synchronizeCache().thenApply(_ -> cache.getState().createManifest()));
+        () ->
+            controller
+                .synchronizeCache()
+                .thenApply(
+                    _ ->
+                        cache
+                            .getState()
+                            .createManifest()
+                            .withLostNodeCount(host.getLostNodes().size())));
   }
 
   @Override

@@ -1,11 +1,14 @@
 package io.epochsync.core.export;
 
+import static java.util.stream.Collectors.toSet;
+
 import io.epochsync.core.model.RecordCodec;
 import io.epochsync.core.store.ChangeTracker;
 import io.epochsync.core.store.Store;
 import io.epochsync.core.store.Table;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +23,7 @@ public final class BackupCatalog {
   /** The largest difference between the clocks of the nodes and of a backup's machine. */
   public static final long MAX_CLOCK_SKEW_MILLIS = 60_000;
 
+  private static final char NAME_SEPARATOR = '\0';
   private static final RecordCodec<Report> CODEC = RecordCodec.of(Report.class);
 
   private final ChangeTracker changes;
@@ -34,7 +38,11 @@ public final class BackupCatalog {
    * @param archivedMillis a restore has what was acknowledged before this time. Until a backup is
    *     complete, it is the start of the first one.
    */
-  public record Report(String target, long archivedMillis, List<Backup> backups) {}
+  public record Report(String target, long archivedMillis, List<Backup> backups) {
+    private Report withTarget(String name) {
+      return new Report(name, archivedMillis, backups);
+    }
+  }
 
   public BackupCatalog(ChangeTracker changes) {
     this.changes = changes;
@@ -48,6 +56,31 @@ public final class BackupCatalog {
   /** Returns the reports whose targets follow {@code target}, in their order. */
   public Stream<Report> streamReportsAfter(String target) {
     return reportsByTarget.tailMap(target, false).values().stream();
+  }
+
+  /**
+   * Returns {@code report} under the name of its target. Targets on two machines can have one path.
+   * Successive reports of a target share a backup, so a report that shares none gets a new name. A
+   * report without backups applies to every target with its path.
+   */
+  public List<Report> resolveTargets(Report report) {
+    NavigableMap<String, Report> candidates =
+        reportsByTarget.subMap(
+            report.target, true, report.target + (char) (NAME_SEPARATOR + 1), false);
+    if (report.backups.isEmpty()) {
+      return candidates.keySet().stream().map(report::withTarget).toList();
+    }
+    Set<Long> startTimes = report.backups.stream().map(Backup::startedMillis).collect(toSet());
+    for (Report known : candidates.values()) {
+      if (known.backups.stream().map(Backup::startedMillis).anyMatch(startTimes::contains)) {
+        return List.of(report.withTarget(known.target));
+      }
+    }
+    String name = report.target;
+    for (int number = 1; candidates.containsKey(name); number++) {
+      name = report.target + NAME_SEPARATOR + number;
+    }
+    return List.of(report.withTarget(name));
   }
 
   /**

@@ -30,6 +30,7 @@ public sealed interface ExportEvent {
       case Audit audit -> audit.event().target().id();
       case DeviceStore store -> store.sync().team();
       case BackupReport backups -> backups.report().target();
+      case TeamSettings settings -> settings.team();
     };
   }
 
@@ -92,6 +93,9 @@ public sealed interface ExportEvent {
 
   /** A row of a team's device registry. The kind {@code TEAM_REMOVED} deletes the row. */
   record DeviceStore(DeviceSync sync) implements ExportEvent {}
+
+  /** The settings of a team in a snapshot. */
+  record TeamSettings(String team, boolean acceptsLateNotes) implements ExportEvent {}
 
   /** The backups in one target. */
   record BackupReport(BackupCatalog.Report report) implements ExportEvent {}

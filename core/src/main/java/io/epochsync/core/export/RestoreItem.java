@@ -3,6 +3,7 @@ package io.epochsync.core.export;
 import io.epochsync.core.audit.AuditEvent;
 import io.epochsync.core.directory.Directory;
 import io.epochsync.core.directory.Purge;
+import io.epochsync.core.model.RecordCodec;
 import io.epochsync.core.patient.ContentChunk;
 import io.epochsync.core.patient.CopySummary;
 import io.epochsync.core.patient.HeldTotals;
@@ -13,10 +14,17 @@ import java.util.List;
  * A part of a backup that a restore writes to one partition. Repeating the items changes nothing.
  */
 public sealed interface RestoreItem {
+  RecordCodec<RestoreItem> CODEC = RecordCodec.of(RestoreItem.class);
+
   /** The next chunk of the copy of {@code patient} in {@code team}. */
   record CopyChunk(
       String team, String patient, CopySummary summary, HeldTotals held, ContentChunk chunk)
       implements RestoreItem {}
+
+  /**
+   * A part of the purged record IDs of the home whose chunks follow. {@code summary} has that part.
+   */
+  record PurgedRecords(String team, String patient, CopySummary summary) implements RestoreItem {}
 
   /** An entry of the patient directory. */
   record DirectoryPatient(Directory.PatientListing listing) implements RestoreItem {}
@@ -45,14 +53,8 @@ public sealed interface RestoreItem {
   /** Makes the partition ignore all later items, so that a delayed one cannot undo a purge. */
   record End() implements RestoreItem {}
 
-  /** Returns about the size of the encoding. */
-  default int estimateBytes() {
-    return 200
-        + switch (this) {
-          case CopyChunk copy -> copy.chunk.countBytes() + 50 * copy.summary.purgedRecords().size();
-          case ErasedPurge erased -> 260 * erased.purge.records().size();
-          case AuditEntry audit -> 130 * audit.event.records().size();
-          default -> 0;
-        };
+  /** Returns the size of the encoding. */
+  default int countBytes() {
+    return CODEC.encode(this).length;
   }
 }

@@ -161,6 +161,7 @@ record CommandPrefetcher(
           prefetchListing(copy.patient(), copy.summary().assignment());
         }
       }
+      case RestoreItem.PurgedRecords part -> prefetchPatient(part.team(), part.patient());
       case RestoreItem.DirectoryPatient entry ->
           prefetchTarget(Target.ofPatient(entry.listing().patient()));
       case RestoreItem.DirectoryUser entry -> prefetchTarget(Target.ofUser(entry.listing().user()));

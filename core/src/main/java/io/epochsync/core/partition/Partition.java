@@ -468,8 +468,13 @@ public final class Partition {
         changes.markDirty(getOrCreateTeam(TeamRef.getUnassigned(config.partition()).name()));
       }
       case Command.ReportBackups backup -> {
-        if (backups.putReport(backup.report())) {
-          exportLog.append(new ExportEvent.BackupReport(backup.report()));
+        for (BackupCatalog.Report report :
+            featureLevel < FeatureLevel.ATOMIC_CALLS
+                ? List.of(backup.report())
+                : backups.resolveTargets(backup.report())) {
+          if (backups.putReport(report)) {
+            exportLog.append(new ExportEvent.BackupReport(report));
+          }
         }
       }
       case Command.SetLateNotes(String team, boolean isEnabled, String actor) -> {

@@ -7,6 +7,7 @@ import io.epochsync.core.directory.Purge;
 import io.epochsync.core.export.RestoreItem;
 import io.epochsync.core.message.HandoffKey;
 import io.epochsync.core.message.Message;
+import io.epochsync.core.patient.CopySummary;
 import io.epochsync.core.patient.PatientCopy;
 import io.epochsync.core.patient.ReceivedPatient;
 import io.epochsync.core.store.Store;
@@ -14,6 +15,9 @@ import io.epochsync.core.store.Table;
 import io.epochsync.core.team.DeviceSync;
 import io.epochsync.core.team.Team;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Fills a partition of an empty cluster from a backup. The cluster serves nothing meanwhile, so
@@ -47,6 +51,8 @@ final class RestoreApplier {
     Directory directory = partition.getDirectory();
     switch (item) {
       case RestoreItem.CopyChunk copy -> stageChunk(copy);
+      case RestoreItem.PurgedRecords part ->
+          announceCopy(part.team(), part.patient(), part.summary());
       case RestoreItem.DirectoryPatient patient -> directory.restorePatient(patient.listing());
       case RestoreItem.DirectoryUser user -> directory.restoreUser(user.listing());
       case RestoreItem.RevokedDevice(String device) ->
@@ -79,24 +85,41 @@ final class RestoreApplier {
     }
   }
 
-  private void stageChunk(RestoreItem.CopyChunk item) {
-    Team team = partition.getOrCreateTeam(item.team());
-    if (team.findCopy(item.patient()) != null) {
-      return;
+  /**
+   * Adds the purged records of {@code summary} to those of the earlier items of the copy. Returns
+   * null if the copy is complete already.
+   */
+  private @Nullable HandoffKey announceCopy(String team, String patient, CopySummary summary) {
+    if (partition.getOrCreateTeam(team).findCopy(patient) != null) {
+      return null;
     }
     HandoffKey key =
         new HandoffKey(
-            partition.config.partition(),
-            partition.config.hashes().hashText(item.patient()) >>> 1,
-            item.team());
+            partition.config.partition(), partition.config.hashes().hashText(patient) >>> 1, team);
+    Set<String> purgedRecords = new TreeSet<>(summary.purgedRecords());
+    Message.Announce earlier = partition.incomingHandoffs.findAnnouncement(key);
+    if (earlier != null) {
+      purgedRecords.addAll(earlier.summary().purgedRecords());
+    }
     partition.incomingHandoffs.addAnnouncement(
-        new Message.Announce(key, item.patient(), item.summary()), null);
+        new Message.Announce(key, patient, summary.withPurgedRecords(List.copyOf(purgedRecords))),
+        null);
+    return key;
+  }
+
+  private void stageChunk(RestoreItem.CopyChunk item) {
+    HandoffKey key = announceCopy(item.team(), item.patient(), item.summary());
+    if (key == null) {
+      return;
+    }
+    Team team = partition.getOrCreateTeam(item.team());
     partition.incomingHandoffs.stageChunk(
         new Command.StageChunk(key, item.chunk()),
-        (_, content) -> {
+        (announced, content) -> {
+          CopySummary summary = announced.announcement().summary();
           PatientCopy copy =
               team.admitPatient(
-                  item.patient(), partition.storage, new ReceivedPatient(item.summary(), content));
+                  item.patient(), partition.storage, new ReceivedPatient(summary, content));
           copy.setHeldTotals(item.held());
           partition.getHeldListing().updateCopy(copy);
         });

@@ -25,4 +25,8 @@ public record CopySummary(
         isForMirror ? List.of() : heldWrites,
         isForMirror ? List.of() : List.copyOf(home.getPurgedRecords()));
   }
+
+  public CopySummary withPurgedRecords(List<String> records) {
+    return new CopySummary(role, assignment, version, keyHorizonMillis, heldWrites, records);
+  }
 }

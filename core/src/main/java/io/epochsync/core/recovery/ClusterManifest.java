@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param dataId seeds the stored hashes and the cursors, so a restored cluster keeps it
  * @param restores the earlier restores, oldest first
  * @param progress null unless the cluster was created for a restore
+ * @param lostNodeCount the nodes that were declared lost, or null if that is not recorded
+ * @param isClosed whether the cluster is closed after a restore, or null if that is not recorded
  */
 public record ClusterManifest(
     long dataId,
@@ -20,7 +22,9 @@ public record ClusterManifest(
     List<CursorKey> cursorKeys,
     List<Restore> restores,
     List<TeamRef> teams,
-    @Nullable Progress progress) {
+    @Nullable Progress progress,
+    @Nullable Integer lostNodeCount,
+    @Nullable Boolean isClosed) {
   public static final RecordCodec<ClusterManifest> CODEC = RecordCodec.of(ClusterManifest.class);
 
   /** A restore, and the ID of the history that it has started. */
@@ -56,6 +60,19 @@ public record ClusterManifest(
   }
 
   public ClusterManifest withTeams(List<TeamRef> replacement) {
-    return new ClusterManifest(dataId, partitionCount, cursorKeys, restores, replacement, progress);
+    return new ClusterManifest(
+        dataId,
+        partitionCount,
+        cursorKeys,
+        restores,
+        replacement,
+        progress,
+        lostNodeCount,
+        isClosed);
+  }
+
+  public ClusterManifest withLostNodeCount(int count) {
+    return new ClusterManifest(
+        dataId, partitionCount, cursorKeys, restores, teams, progress, count, isClosed);
   }
 }

@@ -24,7 +24,7 @@ public record ExportCursor(
   private static final int FORMAT_VERSION = 1;
   private static final RecordCodec<ExportCursor> CODEC = RecordCodec.of(ExportCursor.class);
 
-  /** The parts of a stream in their order, which is part of the storage format. */
+  /** The parts of a stream. Their ordinals are part of the storage format. */
   public enum Phase {
     PATIENTS,
     PATIENT_ACCESS,
@@ -33,7 +33,16 @@ public record ExportCursor(
     AUDIT,
     DEVICE_STORES,
     BACKUP_REPORTS,
-    CHANGES
+    CHANGES,
+    TEAM_SETTINGS;
+
+    Phase getNext() {
+      return switch (this) {
+        case BACKUP_REPORTS -> TEAM_SETTINGS;
+        case TEAM_SETTINGS -> CHANGES;
+        default -> values()[ordinal() + 1];
+      };
+    }
   }
 
   /** The last item that a phase has returned. Each phase uses only some of the members. */
@@ -100,9 +109,14 @@ public record ExportCursor(
 
   /** Returns the cursor after {@code last}, or at the next phase if that is null. */
   ExportCursor advanceSnapshot(Timeline.Position position, @Nullable Key last) {
-    Phase next = last == null ? Phase.values()[phase.ordinal() + 1] : phase;
+    Phase next = last == null ? phase.getNext() : phase;
     return new ExportCursor(
         stream, position, offset, auditCount, next, Objects.requireNonNullElse(last, Key.FIRST));
+  }
+
+  /** Returns the cursor at which the changes follow this snapshot. */
+  public ExportCursor skipSnapshot() {
+    return new ExportCursor(stream, timeline, offset, 0, Phase.CHANGES, Key.FIRST);
   }
 
   ExportCursor advanceChanges(Timeline.Position position, long nextOffset) {

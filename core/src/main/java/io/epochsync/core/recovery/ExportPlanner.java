@@ -8,6 +8,7 @@ import io.epochsync.core.directory.PurgeLedger;
 import io.epochsync.core.export.ExportBlocks;
 import io.epochsync.core.export.ExportEvent;
 import io.epochsync.core.export.ExportRecord;
+import io.epochsync.core.model.TeamRef;
 import io.epochsync.core.partition.Partition;
 import io.epochsync.core.partition.Timeline;
 import io.epochsync.core.patient.Assignment;
@@ -62,6 +63,14 @@ public record ExportPlanner(Partition state, ExportCursor cursor, int maxBytes, 
       case BACKUP_REPORTS ->
           planEntries(
               state.getBackups().streamReportsAfter(after).map(ExportEvent.BackupReport::new));
+      case TEAM_SETTINGS ->
+          planEntries(
+              state.getTeams().stream()
+                  .filter(team -> team.getName().compareTo(after) > 0)
+                  .filter(team -> !new TeamRef(team.getName(), 0).isUnassigned())
+                  .map(
+                      team ->
+                          new ExportEvent.TeamSettings(team.getName(), team.acceptsLateNotes())));
       case CHANGES -> planChanges();
     };
   }

@@ -113,6 +113,7 @@ final class PatientArchive {
       case ExportEvent.UserAccess _,
           ExportEvent.Audit _,
           ExportEvent.DeviceStore _,
+          ExportEvent.TeamSettings _,
           ExportEvent.BackupReport _ ->
           throw new IllegalArgumentException(record.event() + " is not an event of a patient");
     }

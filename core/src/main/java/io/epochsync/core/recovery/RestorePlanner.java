@@ -3,6 +3,7 @@ package io.epochsync.core.recovery;
 import static java.util.Objects.requireNonNull;
 
 import io.epochsync.core.audit.AuditEvent;
+import io.epochsync.core.audit.AuditOrder;
 import io.epochsync.core.directory.Directory;
 import io.epochsync.core.directory.PatientEntry;
 import io.epochsync.core.directory.Purge;
@@ -24,12 +25,13 @@ import io.epochsync.core.patient.PatientCopy;
 import io.epochsync.core.patient.PatientImage;
 import io.epochsync.core.team.DeviceSync;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns the archived records of some patients, users, teams and backup targets into the items that
@@ -37,6 +39,8 @@ import java.util.TreeMap;
  * thread-safe.
  */
 public final class RestorePlanner {
+  private static final int MAX_PURGED_RECORDS_PER_ITEM = 10_000;
+
   private final Hashes hashes;
   private final int partitionCount;
   private final long restoreId;
@@ -46,7 +50,8 @@ public final class RestorePlanner {
   private final Map<String, Purge> purges = new TreeMap<>();
   private final Map<String, DeviceSync> stores = new TreeMap<>();
   private final Map<String, BackupCatalog.Report> reports = new TreeMap<>();
-  private final List<AuditEvent> auditEvents = new ArrayList<>();
+  private final Map<String, Boolean> lateNoteSettings = new TreeMap<>();
+  private final AuditOrder auditOrder = new AuditOrder(0);
   private final Map<Integer, List<RestoreItem>> itemsByPartition = new TreeMap<>();
   private int lostWriteCount;
 
@@ -72,6 +77,7 @@ public final class RestorePlanner {
           case ExportEvent.Creation creation -> creation.assignment().teams();
           case ExportEvent.DeviceStore store -> List.of(new TeamRef(store.sync().team(), 0));
           case ExportEvent.State state -> state.assignment().teams();
+          case ExportEvent.TeamSettings settings -> List.of(new TeamRef(settings.team(), 0));
           case ExportEvent.PatientAccess access -> access.entry().getCurrentAndFormerTeams();
           case ExportEvent.UserAccess(Directory.UserListing user) ->
               Lists.union(
@@ -86,9 +92,18 @@ public final class RestorePlanner {
   }
 
   /**
-   * Returns the ID whose directory partition gets {@code event}. A team's settings stay together.
+   * Returns the ID whose directory partition gets {@code event}, or null unless that is an audit
+   * event or a team's settings. Those stay together with the audit events of their changes.
    */
-  public static String getAuditOwner(AuditEvent event) {
+  public static @Nullable String findAuditOwner(ExportEvent event) {
+    return switch (event) {
+      case ExportEvent.Audit(AuditEvent audit) -> getAuditOwner(audit);
+      case ExportEvent.TeamSettings settings -> settings.team();
+      default -> null;
+    };
+  }
+
+  private static String getAuditOwner(AuditEvent event) {
     return isTeamSetting(event) ? event.teams().getFirst() : event.target().id();
   }
 
@@ -96,7 +111,9 @@ public final class RestorePlanner {
   public void addRecord(ExportRecord record) {
     switch (record.event()) {
       case ExportEvent.UserAccess(Directory.UserListing user) -> users.put(user.user(), user);
-      case ExportEvent.Audit audit -> addAuditEvent(audit.event());
+      case ExportEvent.Audit audit -> addAuditEvent(audit.event(), record.isFromSnapshot());
+      case ExportEvent.TeamSettings(String team, boolean acceptsLateNotes) ->
+          lateNoteSettings.put(team, acceptsLateNotes);
       case ExportEvent.DeviceStore(DeviceSync sync) ->
           stores.put(sync.team() + " " + sync.formatPosition(), sync);
       case ExportEvent.BackupReport(BackupCatalog.Report report) ->
@@ -121,7 +138,8 @@ public final class RestorePlanner {
     reports
         .values()
         .forEach(report -> addItem(BackupCatalog.PARTITION, new RestoreItem.BackupReport(report)));
-    auditEvents.sort(Comparator.comparingLong(AuditEvent::timeMillis));
+    List<AuditEvent> auditEvents = auditOrder.listEvents();
+    planLateNoteSettings(auditEvents);
     Map<Integer, Long> eventCounts = new HashMap<>();
     for (AuditEvent event : auditEvents) {
       int partition = getDirectory(getAuditOwner(event));
@@ -132,26 +150,40 @@ public final class RestorePlanner {
     return new Plan(itemsByPartition, lostWriteCount);
   }
 
-  /** Every change of a team's setting is audited, so the export has no other event for it. */
+  /** A snapshot has each team's settings, and a later change only its audit event. */
   private static boolean isTeamSetting(AuditEvent event) {
     return event.action() == AuditEvent.Action.LATE_NOTES_ENABLED
         || event.action() == AuditEvent.Action.LATE_NOTES_DISABLED;
   }
 
-  private void addAuditEvent(AuditEvent event) {
-    auditEvents.add(event);
+  private void addAuditEvent(AuditEvent event, boolean isFromSnapshot) {
+    auditOrder.addEvent(event);
     if (event.target().kind() == Target.Kind.DEVICE) {
       for (int partition = 0; partition < partitionCount; partition++) {
         addItem(partition, new RestoreItem.RevokedDevice(event.target().id()));
       }
     }
-    if (isTeamSetting(event)) {
-      String team = getAuditOwner(event);
-      addItem(
-          requireNonNull(teamsByName.get(team)).partition(),
-          new RestoreItem.LateNoteSetting(
-              team, event.action() == AuditEvent.Action.LATE_NOTES_ENABLED));
+    // After an earlier restore, a team's events in a snapshot are in two streams.
+    if (isTeamSetting(event) && !isFromSnapshot) {
+      lateNoteSettings.put(getAuditOwner(event), enablesLateNotes(event));
     }
+  }
+
+  private static boolean enablesLateNotes(AuditEvent event) {
+    return event.action() == AuditEvent.Action.LATE_NOTES_ENABLED;
+  }
+
+  /** A snapshot of release 0.3.0 has no settings, so the newest audit event decides there. */
+  private void planLateNoteSettings(List<AuditEvent> auditEvents) {
+    auditEvents.reversed().stream()
+        .filter(RestorePlanner::isTeamSetting)
+        .forEach(
+            event -> lateNoteSettings.putIfAbsent(getAuditOwner(event), enablesLateNotes(event)));
+    lateNoteSettings.forEach(
+        (team, isEnabled) ->
+            addItem(
+                requireNonNull(teamsByName.get(team)).partition(),
+                new RestoreItem.LateNoteSetting(team, isEnabled)));
   }
 
   private void planPatient(String patient, PatientArchive archive) {
@@ -191,7 +223,15 @@ public final class RestorePlanner {
             home.version(),
             home.keyHorizonMillis(),
             List.of(),
-            home.purgedRecords());
+            List.of());
+    home.purgedRecords().stream()
+        .gather(Gatherers.windowFixed(MAX_PURGED_RECORDS_PER_ITEM))
+        .map(homeSummary::withPurgedRecords)
+        .forEach(
+            part ->
+                addItem(
+                    assignment.home().partition(),
+                    new RestoreItem.PurgedRecords(assignment.home().name(), patient, part)));
     addCopy(assignment.home(), patient, homeSummary, home.held(), home.chunks());
     if (assignment.teams().size() > 1) {
       List<ContentChunk> chunks =

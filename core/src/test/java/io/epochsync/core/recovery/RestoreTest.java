@@ -345,6 +345,20 @@ final class RestoreTest {
   }
 
   @Test
+  void keepsTheReportsOfTwoTargetsWithOnePathApart() {
+    BackupCatalog catalog = cluster.getLeader(BackupCatalog.PARTITION).getPartition().getBackups();
+    reportBackups("backups", new BackupCatalog.Backup(1, 900));
+    reportBackups("backups", new BackupCatalog.Backup(2, 70));
+    assertThat(catalog.findLastExpiry(2)).isEqualTo(900);
+
+    reportBackups("backups", new BackupCatalog.Backup(1, 50));
+    assertThat(catalog.findLastExpiry(2)).isEqualTo(70);
+
+    reportBackups("backups");
+    assertThat(catalog.findLastExpiry(2)).isNull();
+  }
+
+  @Test
   void ignoresItemsThatArriveAfterTheEnd() {
     takeSnapshot();
     restoreArchive();
@@ -393,6 +407,8 @@ final class RestoreTest {
                 List.of(),
                 List.of(new ClusterManifest.Restore(RESTORE_ID, "test", true)),
                 List.of(NEW_NORTH, NEW_SOUTH, NEW_EAST),
+                null,
+                null,
                 null));
     archive.forEach(event -> planner.addRecord(new ExportRecord(1, event)));
     plan = planner.planItems();

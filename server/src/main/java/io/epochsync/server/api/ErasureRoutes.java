@@ -66,7 +66,10 @@ final class ErasureRoutes {
                                     "backupsExpireAt",
                                     status.backupExpiryMillis() == null
                                         ? null
-                                        : Documents.formatTime(status.backupExpiryMillis()))
+                                        : Documents.formatTime(
+                                            Math.max(
+                                                System.currentTimeMillis(),
+                                                status.backupExpiryMillis())))
                                 .putPOJO("pendingReplicas", status.pendingReplicas()),
                             status.pendingDevices())));
   }

@@ -48,6 +48,7 @@ public final class ExportDocuments {
   /** Only a backup needs the other events. */
   private static boolean isPublic(ExportRecord record) {
     return !(record.event() instanceof ExportEvent.DeviceStore
+        || record.event() instanceof ExportEvent.TeamSettings
         || record.event() instanceof ExportEvent.BackupReport);
   }
 
@@ -85,7 +86,7 @@ public final class ExportDocuments {
           writeObject("purge", AuditDocuments.describePurge(purge));
       case ExportEvent.Audit(AuditEvent event) ->
           writeObject("audit", AuditDocuments.describeEvent(event));
-      case ExportEvent.DeviceStore _, ExportEvent.BackupReport _ ->
+      case ExportEvent.DeviceStore _, ExportEvent.TeamSettings _, ExportEvent.BackupReport _ ->
           throw new IllegalArgumentException(record.event() + " has no JSON form");
     }
     if (!record.isFromSnapshot()) {

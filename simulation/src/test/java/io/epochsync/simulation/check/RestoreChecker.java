@@ -131,6 +131,8 @@ public record RestoreChecker(Checkers checkers, long dataId) {
                 List.of(),
                 List.of(new ClusterManifest.Restore(RESTORE_ID, "drill", true)),
                 teams,
+                null,
+                null,
                 null));
     archive.forEach(planner::addRecord);
     return planner.planItems().itemsByPartition().values().stream()

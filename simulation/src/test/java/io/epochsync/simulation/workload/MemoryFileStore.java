@@ -33,6 +33,11 @@ final class MemoryFileStore implements FileStore {
   }
 
   @Override
+  public boolean hasFile(String name) {
+    return files.containsKey(name);
+  }
+
+  @Override
   public List<String> listDirectories() {
     return files.keySet().stream().map(name -> name.split("/")[0]).distinct().toList();
   }

@@ -1,6 +1,7 @@
 package io.epochsync.simulation.workload;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochsync.client.Edit;
 import io.epochsync.client.PatientView;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -88,6 +90,19 @@ final class RestoreTest {
     }
     Set<String> heldKeys = awaitResult(NoteWriter.listHeldKeys(administrator));
     List.of("single", "shared").forEach(patient -> checkChart(patient, heldKeys));
+  }
+
+  @Test
+  void nodeServesNoReviewUntilTheControllerHasItsDeclaration() {
+    startCluster(0);
+    cluster.getNodes().stream().skip(1).forEach(SimulatedNode::killProcess);
+    var process = cluster.getNodes().getFirst().getProcess();
+
+    process.declareRestore("drill");
+    scheduler.runFor(5_000);
+
+    assertThatThrownBy(process::getHeldWriteService).hasMessageContaining("closed after a restore");
+    assertThatThrownBy(process::getAdminService).hasMessageContaining("closed after a restore");
   }
 
   private void startCluster(long seed) {

@@ -107,7 +107,12 @@ public final class SimulatedBackup {
                 manifest -> {
                   cluster.getCheckers().statistics().countEvent("backups");
                   BackupState state =
-                      BackupState.start(manifest, cluster.getWallMillis(), Long.MAX_VALUE, cursors);
+                      BackupState.start(
+                          Archive.createId(cluster.getWallMillis()),
+                          manifest,
+                          cluster.getWallMillis(),
+                          Long.MAX_VALUE,
+                          cursors);
                   runAction(() -> startBuilder(state));
                 }));
   }

@@ -78,7 +78,9 @@ public final class ClusterState {
                     new ClusterManifest.Restore(restore.id(), restore.name(), restore.isLogical()))
             .toList(),
         List.copyOf(sortedTeams.values()),
-        origin == null ? null : origin.progress());
+        origin == null ? null : origin.progress(),
+        null,
+        history.isClosed());
   }
 
   /** Returns the base URLs of the nodes that were not removed. Any thread may call this method. */

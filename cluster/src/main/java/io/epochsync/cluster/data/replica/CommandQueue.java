@@ -148,7 +148,7 @@ public final class CommandQueue {
             : 0;
       }
       case Command.Restore restore ->
-          restore.items().stream().mapToLong(RestoreItem::estimateBytes).sum();
+          restore.items().stream().mapToLong(RestoreItem::countBytes).sum();
       case Command.SubmitCall call -> estimateBulkWeight(call.submit());
       case Command.Submit submit
           when submit.request().operation() instanceof AccessOperation.CreatePatient creation ->
