@@ -385,6 +385,18 @@ for (const [moment, isFrozenFirst] of [
   });
 }
 
+it('applies an edit whose form outlives a save for another patient and a reload', async () => {
+  await getButton(south.getByLabel('Notes').locator('li', { hasText: 'Glucose' }), 'Edit').click();
+  await south.getByRole('textbox').fill('Glucose 210');
+  await writeNote(south, 'p-101', 'Saved in between');
+  await page.reload();
+  await selectPatient(south, 'p-103');
+
+  await getButton(south, 'Save').click();
+
+  await north.getByLabel('Notes').getByText('Glucose 210').waitFor();
+});
+
 it('saves a long paste whole, and keeps one that is too long as a draft', async () => {
   await writeNote(south, 'p-101', `${'Long paste. '.repeat(500)}The end.`);
 

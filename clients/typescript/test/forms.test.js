@@ -69,6 +69,21 @@ it('keeps a form across a restart, and has it held if it may have been saved bef
   assert.equal(writes[2].after.filter(({ key }) => !writes.some((w) => w.key === key)).length, 1);
 });
 
+it('keeps a form across a restart that followed only saves of other records', async (context) => {
+  const path = join(createTemporaryDirectory(), 'store.db');
+  let client = await openFileClient(context, {}, path);
+  await client.sync();
+  await client.write(createEdit(PATIENT, 'earlier', {}));
+  const { version: baseVersion } = await client.getPatient(PATIENT);
+  await client.write(createEdit(PATIENT, 'visit', {}));
+  await client.close();
+  client = await openFileClient(context, {}, path);
+
+  await client.write({ ...createEdit(PATIENT, 'chart', { pulse: 61 }), baseVersion });
+
+  assert.deepEqual((await client.listWrites()).at(-1).after, []);
+});
+
 it('lets the notes before an admission create its patient', async (context) => {
   const { handlers, mutations } = createHandlers(() => ({ status: 'held', reason: 'conflict' }));
   handlers.status = () => Response.json({ code: 'invalid_request' }, { status: 400 });

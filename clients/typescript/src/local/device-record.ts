@@ -1,7 +1,10 @@
 import { IdentityError } from '../errors.js';
+import { listRecords } from '../protocol/form.js';
 import type { ForeignIdentity, Identity, Owner } from '../protocol/identity.js';
 import { createKey, getKeyMillis } from '../protocol/keys.js';
+import type { Mutation } from '../protocol/mutation.js';
 import type { WriteBatch } from '../store/store.js';
+import { SaveTimes } from './save-times.js';
 import { isDeviceId } from '../protocol/limits.js';
 
 const OWNER_KEY = 'owner';
@@ -22,6 +25,7 @@ export class DeviceRecord {
   /** The identity of the last token, if that was not the owner's. */
   foreignIdentity: ForeignIdentity | undefined;
   lastKeyMillis: number;
+  readonly saveTimes: SaveTimes;
   /** The ID of the cluster's history in which the writes were answered. */
   history: string | undefined;
   /** No write with a later key timestamp has been sent in `history`. */
@@ -34,6 +38,7 @@ export class DeviceRecord {
     storedKeys: readonly string[],
   ) {
     this.storeId = metadata.get(STORE_ID_KEY);
+    this.saveTimes = new SaveTimes(batch, metadata);
     this.history = metadata.get(HISTORY_KEY);
     this.sentKeyMillis = Number(metadata.get(SENT_KEY_MILLIS_KEY) ?? 0);
     this.owner = parseRow(metadata.get(OWNER_KEY));
@@ -105,6 +110,16 @@ export class DeviceRecord {
   /** Returns a key whose timestamp is above that of every recorded one, even if the clock went back. */
   createNextKey(nowMillis: number): string {
     return createKey(Math.max(Math.floor(nowMillis), this.lastKeyMillis + 1));
+  }
+
+  recordSave({ key, patient, operations }: Mutation): void {
+    this.saveTimes.recordSave(
+      patient,
+      listRecords(operations),
+      getKeyMillis(key),
+      this.lastKeyMillis,
+    );
+    this.recordKey(key);
   }
 
   recordKey(key: string): void {

@@ -56,7 +56,11 @@ export class LocalState {
     const keys = queue.listAll().map(({ key }) => key);
     const device = (this.device = new DeviceRecord(batch, metadata, keys));
     const saves = (this.saves =
-      previous?.saves ?? new RecentSaves(device.lastKeyMillis, policy.conflictRules ?? {}));
+      previous?.saves ??
+      new RecentSaves(
+        device.saveTimes.createLookup(device.lastKeyMillis),
+        policy.conflictRules ?? {},
+      ));
     this.replayer = new WriteReplayer(replica, queue, saves, device, changedPatients);
     this.writes = new WriteTracker(
       replica,

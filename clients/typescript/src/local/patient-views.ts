@@ -121,7 +121,7 @@ export class PatientViews {
       isBaseFinal: givenForm ? this.saves.precedesReplay(givenForm) : !source,
     };
     checkMutationSize(mutation, this.saves.rules);
-    this.device.recordKey(mutation.key);
+    this.device.recordSave(mutation);
     shown.add((this.uncommittedMutation = this.writes.enqueue(mutation)));
     return mutation.key;
   }

@@ -20,9 +20,12 @@ export class RecentSaves {
 
   private lastReplayKeyMillis = 0;
 
-  /** @param completeSinceKeyMillis every save with a later key is known */
+  /** Every save of this client with a later key is known. */
+  private completeSinceKeyMillis = 0;
+
+  /** @param getEarlierKeyMillis no save of a record before this client was opened has a later key */
   constructor(
-    private completeSinceKeyMillis: number,
+    private readonly getEarlierKeyMillis: (patient: string, record: string) => number,
     readonly rules: ConflictRules,
   ) {}
 
@@ -115,9 +118,13 @@ export class RecentSaves {
       }
       [...shown.heads, ...[...saved.heads].filter(filterSaved)].forEach(getEntry);
     }
-    if (form.lastKeyMillis < this.completeSinceKeyMillis) {
+    const unknownKeyMillis = operations.reduce(
+      (millis, { record }) => Math.max(millis, this.getEarlierKeyMillis(form.patient, record)),
+      this.completeSinceKeyMillis,
+    );
+    if (form.lastKeyMillis < unknownKeyMillis) {
       // The form may show a save that is no longer known. A key that is never pushed has it held.
-      getEntry(createKey(this.completeSinceKeyMillis));
+      getEntry(createKey(unknownKeyMillis));
     }
     return [...entries.values()].sort((left, right) => (left.key < right.key ? -1 : 1));
   }
