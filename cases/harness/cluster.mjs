@@ -29,8 +29,9 @@ export class Cluster {
     const env = { ...process.env, EPOCHSYNC_JAVA_OPTS: '-Xmx256m' };
     this.process = spawn(`${CASE_DISTRIBUTION}/bin/epochsync`, ['dev', ...options], { env });
     let output = '';
-    for (const stream of [this.process.stdout, this.process.stderr])
-      {stream.on('data', (chunk) => (output += chunk));}
+    for (const stream of [this.process.stdout, this.process.stderr]) {
+      stream.on('data', (chunk) => (output += chunk));
+    }
     const deadlineMillis = Date.now() + 180_000;
     while (!/^ready/m.test(output)) {
       if (this.process.exitCode !== null || Date.now() > deadlineMillis) {
@@ -45,7 +46,9 @@ export class Cluster {
   }
 
   async stop() {
-    if (this.process?.kill()) {await once(this.process, 'exit');}
+    if (this.process?.kill()) {
+      await once(this.process, 'exit');
+    }
   }
 
   /** Copies every node's disk, calls `writeLostHistory`, and then restores the copies. */
@@ -82,7 +85,9 @@ export class Cluster {
       })
         .then(async (received) => ({ status: received.status, body: await received.json() }))
         .catch(() => undefined);
-      if (response && ![421, 503].includes(response.status)) {return response;}
+      if (response && ![421, 503].includes(response.status)) {
+        return response;
+      }
       await sleep(100);
     }
     throw new CheckFailure(`${method} ${path} failed ${MAX_ATTEMPT_COUNT} times`);
@@ -119,7 +124,9 @@ export class Cluster {
   async createTeam(...users) {
     const team = generateId('team');
     await this.callAdmin('PUT', `teams/${team}`);
-    for (const user of users) {await this.callAdmin('PUT', `teams/${team}/members/${user}`);}
+    for (const user of users) {
+      await this.callAdmin('PUT', `teams/${team}/members/${user}`);
+    }
     return team;
   }
 

@@ -38,6 +38,18 @@ it('warns of a mistyped user or device', async () => {
   }
 });
 
+it('says that a reviewer needs no team, and knows a suspended one', async () => {
+  const panel = getPanel('User');
+  await searchPanel('User', 'reviewer-1', 'Access');
+  await panel.getByText('A reviewer or an administrator need not be one').waitFor();
+
+  await getButton(panel, 'Suspend').click();
+  await confirmDecision(page, 'Yes, suspend', 'Suspended.');
+
+  await getButton(panel, 'Resume').waitFor();
+  assert.equal(await panel.getByText('typing error').count(), 0);
+});
+
 it("shows a user's devices, and suspends and resumes the user", async () => {
   const panel = getPanel('User');
   await waitUntil(async () =>

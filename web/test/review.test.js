@@ -211,6 +211,41 @@ it('highlights no release of a save that a write outside its group may correct',
   assert.deepEqual(await readFields('letter'), { note: 'Final text.' });
 });
 
+it('warns of a correction that is held outside the group during the review', async () => {
+  await pushHeldEdits({ 'early-1': ['summary', { note: 'Draft.' }] });
+  await openReview('early-1');
+  await dialog.locator('.primary').waitFor();
+
+  await pushHeldEdits({ 'early-2': ['summary', { note: 'Final text.' }] });
+
+  await dialog.getByText('may not be the final one: early-2.').waitFor();
+  await getButton(dialog, 'Continue').click();
+  await getButton(dialog, 'Discard').waitFor();
+  assert.equal(await dialog.locator('.primary').count(), 0);
+  await getButton(dialog, 'Cancel').click();
+  await discardWrites('early-1', 'early-2');
+});
+
+it('confirms before an overwrite field replaces a value that its author has not seen', async () => {
+  const baseVersion = await readVersion('p2');
+  await cluster.pushEdits([createEdit('p2', 'schedule', { lastVisit: 'Tuesday' })]);
+  await pushHeldMutations([
+    {
+      key: 'last-visit',
+      baseVersion,
+      overwriteFields: { schedule: ['lastVisit'] },
+      ...createEdit('p2', 'schedule', { lastVisit: 'Monday' }),
+    },
+  ]);
+  await openReview('last-visit');
+  assert.equal(await dialog.locator('.primary').count(), 0);
+
+  await getButton(dialog, 'Release to the chart').click();
+
+  await dialog.getByText('had not seen: lastVisit of record schedule.').waitFor();
+  await confirmDecision(page, 'Yes, release to the chart', 'Applied as');
+});
+
 it('overwrites only the values that the review has shown', async () => {
   await pushHeldEdits({ racing: ['order', { dose: '20 mg' }] });
   await openReview('racing');

@@ -168,6 +168,38 @@ it('releases the groups of several patients, but no conflict', async () => {
   assert.deepEqual(await readFields('missing', 'p1'), { pulse: 60 });
 });
 
+it('does not call a write released after its patient has moved to another team', async () => {
+  await pushHeldUpdate('p3', 'moved', deviceToken);
+  await openReview('moved');
+
+  await cluster.assignPatient('p3', ['south']);
+
+  await dialog.getByText('may still be held there').waitFor();
+  assert.equal(await dialog.getByText('it was released').count(), 0);
+  await getButton(dialog, 'Close').click();
+});
+
+it('offers a reviewer who reads all teams a decision only for the own team', async () => {
+  await getButton(page, 'Sign out').click();
+  await signIn(cluster.createToken({ sub: 'lead-nurse', scope: 'admin:read review:north' }));
+  await searchPanel('Held writes', 'p1');
+  await waitForTexts(panel.locator('.key'), ['foreign', 'conflicting']);
+
+  await getReviewButton('foreign').click();
+  await waitForTexts(dialog.locator('.key'), ['foreign']);
+  assert.deepEqual(await dialog.getByRole('button').allInnerTexts(), ['Close']);
+  await getButton(dialog, 'Close').click();
+  await getButton(panel, 'Release several…').click();
+  await dialog.getByText('No write of this page can be released').waitFor();
+  await getButton(dialog, 'Close').click();
+  await getReviewButton('conflicting').click();
+  await getButton(dialog, 'Release and overwrite').waitFor();
+
+  await getButton(dialog, 'Cancel').click();
+  await getButton(page, 'Sign out').click();
+  await signIn(cluster.createToken({ sub: 'lead-nurse', scope: 'review:north' }));
+});
+
 it("fails over with a reviewer's token, which cannot read the cluster's status", async () => {
   cluster.killNode(cluster.urls[0]);
   await pushHeldNotes('after-failover');

@@ -1476,7 +1476,7 @@ components:
         records: {type: array, items: {$ref: "#/components/schemas/ReviewedRecord"}}
     GroupWrite:
       type: object
-      required: [key, user, device, reason, heldAt, baseVersion, operations, dependsOn, missingDependencies, action, conflicts]
+      required: [key, user, device, reason, heldAt, baseVersion, operations, dependsOn, missingDependencies, action, conflicts, overwrites]
       properties:
         key: {$ref: "#/components/schemas/Id"}
         user: {$ref: "#/components/schemas/IdentityId"}
@@ -1490,6 +1490,7 @@ components:
         missingDependencies: {type: array, items: {$ref: "#/components/schemas/Id"}}
         action: {enum: [release, copy]}
         conflicts: {type: array, items: {$ref: "#/components/schemas/Conflict"}}
+        overwrites: {type: array, items: {$ref: "#/components/schemas/Conflict"}, description: The unseen values that its overwriteFields replace.}
     ReviewedRecord:
       type: object
       required: [record, current, result]
@@ -1501,8 +1502,8 @@ components:
       type: object
       properties:
         onConflict: {enum: [overwrite]}
-        version: {type: integer, format: int64, minimum: 0, description: The reviewed patient version. Required for overwrite.}
-        history: {type: string, description: The history of the review. Required for overwrite after a declared restore.}
+        version: {type: integer, format: int64, minimum: 0, description: The reviewed patient version. A later change of a reviewed record gets 409. Required for overwrite.}
+        history: {type: string, description: The history of the review. Required with version after a declared restore.}
       examples:
         - {}
     JointRelease:
@@ -1511,8 +1512,8 @@ components:
       properties:
         keys: {type: array, minItems: 1, maxItems: 100000, items: {$ref: "#/components/schemas/Id"}}
         onConflict: {enum: [overwrite]}
-        version: {type: integer, format: int64, minimum: 0, description: The reviewed patient version. Required for overwrite.}
-        history: {type: string, description: The history of the review. Required for overwrite after a declared restore.}
+        version: {type: integer, format: int64, minimum: 0, description: The reviewed patient version. A later change of a reviewed record gets 409. Required for overwrite.}
+        history: {type: string, description: The history of the review. Required with version after a declared restore.}
       examples:
         - {keys: [k2, k3], onConflict: overwrite, version: 6, history: 0-41-5c1f09ab}
     JointDiscard:

@@ -31,7 +31,8 @@ final class HeldWriteView {
     ArrayNode operations = view.putArray("operations");
     ArrayNode conflicts = view.putArray("conflicts");
     for (JsonNode write : group) {
-      writes.add(write.<ObjectNode>deepCopy().remove(List.of("operations", "conflicts")));
+      writes.add(
+          write.<ObjectNode>deepCopy().remove(List.of("operations", "conflicts", "overwrites")));
       addOperations(operations, write);
       for (JsonNode conflict : write.path("conflicts")) {
         conflicts.addObject().put("key", write.path("key").asText()).setAll((ObjectNode) conflict);

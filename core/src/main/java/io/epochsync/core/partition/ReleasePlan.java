@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -38,6 +39,7 @@ public record ReleasePlan(
    * @param dependsOn the earlier steps that it depends on
    * @param missingDependencies the keys that it depends on, and that are neither held nor applied
    * @param isCopy whether it can take effect only as a mutation of the reviewer
+   * @param overwrites what would conflict without the write's overwrite fields
    */
   public record Step(
       HeldMutation held,
@@ -45,7 +47,8 @@ public record ReleasePlan(
       List<String> dependsOn,
       List<String> missingDependencies,
       boolean isCopy,
-      List<ConflictFinder.Finding> conflicts) {
+      List<ConflictFinder.Finding> conflicts,
+      List<MutationResult.Conflict> overwrites) {
     public String getKey() {
       return held.write().key();
     }
@@ -113,27 +116,42 @@ public record ReleasePlan(
       // own.
       long authorHash = hashes.hashPair(hashes.hashAuthor(write.author()), image.getVersion());
       boolean hasSeenNothing = basis.isLost() || held.baseVersion() == Mutation.UNSEEN_PATIENT;
-      SeenVersions seen =
-          new SeenVersions(
-              hasSeenNothing ? SeenVersions.NOTHING : held.baseVersion(),
-              sources,
-              basis.policies(),
-              basis.isStated() || write.author().isAdministrator()
-                  ? SeenVersions.NO_AUTHOR
-                  : authorHash);
+      Function<Basis.Policies, SeenVersions> createSeen =
+          policies ->
+              new SeenVersions(
+                  hasSeenNothing ? SeenVersions.NOTHING : held.baseVersion(),
+                  sources,
+                  policies,
+                  basis.isStated() || write.author().isAdministrator()
+                      ? SeenVersions.NO_AUTHOR
+                      : authorHash);
+      SeenVersions seen = createSeen.apply(basis.policies());
       List<ConflictFinder.Finding> conflicts =
           Stream.of(
                   held.operations(),
                   ConflictFinder.createEmptyUpdates(basis.listUnwrittenRecords()))
               .flatMap(checked -> draft.findConflicts(checked, seen).stream())
               .toList();
+      List<MutationResult.Conflict> overwrites =
+          basis.policies().overwriteFields().isEmpty()
+              ? List.of()
+              : listOverwrites(held, createSeen.apply(Basis.Policies.NONE), conflicts);
       Operations operations =
           draft.applyOperations(held.operations(), authorHash, Math.max(1, write.heldAtMillis()));
       plannedVersions.put(write.key(), draft.getVersion());
       if (isCopy) {
         copiedKeys.add(write.key());
       }
-      return new Step(held, operations, dependsOn, missing, isCopy, conflicts);
+      return new Step(held, operations, dependsOn, missing, isCopy, conflicts, overwrites);
+    }
+
+    private List<MutationResult.Conflict> listOverwrites(
+        HeldMutation held, SeenVersions withoutPolicies, List<ConflictFinder.Finding> conflicts) {
+      Set<ConflictFinder.Finding> reported = new HashSet<>(conflicts);
+      return draft.findConflicts(held.operations(), withoutPolicies).stream()
+          .filter(finding -> !reported.contains(finding) && finding.conflict().field() != null)
+          .map(ConflictFinder.Finding::conflict)
+          .toList();
     }
 
     private Basis.Source resolveSource(Basis.Source source) {

@@ -145,6 +145,8 @@ public final class HeldDocuments {
             .putPOJO("dependsOn", step.dependsOn())
             .putPOJO("missingDependencies", step.missingDependencies())
             .put("action", step.isCopy() ? "copy" : "release");
+    ArrayNode overwrites = description.putArray("overwrites");
+    step.overwrites().forEach(overwrite -> putConflict(overwrites.addObject(), overwrite));
     ArrayNode conflicts = description.putArray("conflicts");
     for (ConflictFinder.Finding finding : step.conflicts()) {
       ObjectNode conflict = conflicts.addObject();

@@ -85,6 +85,10 @@ export class AdminApi {
     return this.hasScope('admin:write') || this.#session.reviewTeams.length > 0;
   }
 
+  getReviewTeams() {
+    return this.#session.reviewTeams;
+  }
+
   /** Returns the teams that the token reviews, or undefined if it reviews none or may read all. */
   findReviewTeams() {
     const { reviewTeams } = this.#session;

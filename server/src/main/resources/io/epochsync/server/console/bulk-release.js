@@ -3,7 +3,7 @@ import { html } from 'lit-html';
 import { joinPath } from './admin-api.js';
 import { showLoadedStep } from './dialog.js';
 import { formatCount } from './format.js';
-import { findOverlapWarning, hasSameContent, listKeys, readReview } from './held-write.js';
+import { hasSameContent, listKeys, readAssessedReview } from './held-write.js';
 import { createReleaseOptions, listRisks } from './review.js';
 import { renderReview } from './review-view.js';
 import { renderAlert } from './view.js';
@@ -11,8 +11,9 @@ import { renderAlert } from './view.js';
 /**
  * @typedef {import('./admin-api.js').AdminApi} AdminApi
  * @typedef {import('./dialog.js').Step} Step
- * @typedef {import('./held-write.js').HeldReview} HeldReview
+ * @typedef {import('./held-write.js').AssessedReview} HeldReview
  * @typedef {import('./held-write.js').HeldWrite} HeldWrite
+ * @typedef {import('./held-write.js').RecordCache} RecordCache
  */
 
 const TITLE = 'Release for several patients';
@@ -37,14 +38,21 @@ export function openBulkRelease(api, writes, onDecision) {
 async function readSafeGroups(api, writes) {
   /** @type {Map<string, HeldReview>} */
   const reviewsByGroup = new Map();
-  for (const review of await Promise.all(writes.map((write) => readReview(api, write)))) {
-    if (review?.status === 'held' && listRisks(review).length === 0) {
+  for (const review of await readReviews(api, writes, new Map())) {
+    if (review?.isDecidable && !review.overlapWarning && listRisks(review).length === 0) {
       reviewsByGroup.set(joinPath(review.patient, ...listKeys(review)), review);
     }
   }
-  const reviews = [...reviewsByGroup.values()];
-  const warnings = await Promise.all(reviews.map((review) => findOverlapWarning(api, review)));
-  return reviews.filter((_, index) => !warnings[index]);
+  return [...reviewsByGroup.values()];
+}
+
+/**
+ * @param {AdminApi} api
+ * @param {HeldWrite[]} writes
+ * @param {RecordCache} recordCache
+ */
+function readReviews(api, writes, recordCache) {
+  return Promise.all(writes.map((write) => readAssessedReview(api, write, recordCache)));
 }
 
 /**
@@ -61,8 +69,10 @@ function createStep(api, reviews, onDecision, notice = '') {
       content: html`<p>No write of this page can be released without its own review.</p>`,
     };
   }
+  /** @type {RecordCache} */
+  const recordCache = new Map();
   const findReplacement = async () => {
-    const latest = await Promise.all(reviews.map((review) => readReview(api, review)));
+    const latest = await readReviews(api, reviews, recordCache);
     const unchanged = reviews.filter(
       (review, index) => latest[index] && hasSameContent(review, latest[index]),
     );
@@ -81,7 +91,9 @@ function createStep(api, reviews, onDecision, notice = '') {
     title: TITLE,
     notice,
     content: [
-      html`<p class="hint">Groups that overwrite, remove or overlap are left out.</p>`,
+      html`<p class="hint">
+        Groups that overwrite, remove or overlap are left out, as are those that you may not decide.
+      </p>`,
       reviews.map(
         (review) =>
           html`<h2>Patient ${review.patient}</h2>

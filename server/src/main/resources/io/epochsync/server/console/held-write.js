@@ -9,10 +9,13 @@ import { MAX_LISTING_LIMIT, readListing } from './listing.js';
  * @typedef {Origin & {patient: string, status: 'held' | 'discarded', admissionTeam?: string}} HeldWrite
  * @typedef {{record: string, field?: string, version: number, user?: string, changedAt?: string}} Conflict
  * @typedef {Origin & {operations: Operation[], missingDependencies: string[],
- *   action: 'release' | 'copy', conflicts: Conflict[]}} GroupWrite
+ *   action: 'release' | 'copy', conflicts: Conflict[],
+ *   overwrites: {record: string, field: string}[]}} GroupWrite
  * @typedef {{record: string, current: Fields | null, result: Fields | null}} RecordPreview
  * @typedef {HeldWrite & {operations: Operation[], version: number, history: string, group: GroupWrite[],
  *   records: RecordPreview[], discardedBy?: string, discardedAt?: string}} HeldReview
+ * @typedef {HeldReview & {overlapWarning: string, isDecidable: boolean}} AssessedReview
+ * @typedef {Map<string, string[]>} RecordCache the records of held writes, by patient and key
  * @typedef {{at: string, actor: string, action: string, key: string | null}} AuditEvent
  * @typedef {import('./admin-api.js').AdminApi} AdminApi
  */
@@ -25,7 +28,7 @@ const OVERLAP_SEARCH_LIMIT = 50;
  * @param {AdminApi} api
  * @param {HeldWrite} write
  */
-export async function readReview(api, { patient, key }) {
+async function readReview(api, { patient, key }) {
   try {
     return parseReview(await api.getText(joinPath('patients', patient, 'held', key)));
   } catch (error) {
@@ -34,6 +37,50 @@ export async function readReview(api, { patient, key }) {
     }
     throw error;
   }
+}
+
+/**
+ * As `readReview`, with what a decision depends on besides the group.
+ *
+ * @param {AdminApi} api
+ * @param {HeldWrite} write
+ * @param {RecordCache} recordCache
+ * @returns {Promise<AssessedReview | undefined>}
+ */
+export async function readAssessedReview(api, write, recordCache) {
+  const review = await readReview(api, write);
+  const isHeld = review?.status === 'held';
+  return (
+    review && {
+      ...review,
+      overlapWarning: isHeld ? await findOverlapWarning(api, review, recordCache) : '',
+      isDecidable: isHeld && (await canDecideFor(api, review.patient)),
+    }
+  );
+}
+
+/**
+ * A token that reads all teams can still be limited to deciding for some.
+ *
+ * @param {AdminApi} api
+ * @param {string} patient one that has a held write
+ */
+async function canDecideFor(api, patient) {
+  if (api.hasScope('admin:write') || api.findReviewTeams()) {
+    return true;
+  }
+  const pages = await Promise.all(
+    api.getReviewTeams().map((team) =>
+      readListing(api, 'held', { team, patient, limit: 1 }).catch(
+        (/** @type {unknown} */ error) => {
+          if (!hasStatus(error, 404)) {
+            throw error;
+          }
+        },
+      ),
+    ),
+  );
+  return pages.some((page) => page?.items.length);
 }
 
 /**
@@ -56,8 +103,9 @@ export async function findLastDecision(api, { patient, key }) {
  *
  * @param {AdminApi} api
  * @param {HeldReview} review
+ * @param {RecordCache} recordCache
  */
-export async function findOverlapWarning(api, review) {
+async function findOverlapWarning(api, review, recordCache) {
   const groupKeys = new Set(listKeys(review));
   const query = {
     patient: review.patient,
@@ -69,9 +117,19 @@ export async function findOverlapWarning(api, review) {
     return 'This patient has many other held writes, which may change the same records.';
   }
   const records = new Set(review.records.map(({ record }) => record));
-  const otherReviews = await Promise.all(others.map((write) => readReview(api, write)));
-  const keys = otherReviews.flatMap((other) =>
-    other?.operations.some(({ record }) => records.has(record)) ? other.key : [],
+  const otherRecords = await Promise.all(
+    others.map(async (write) => {
+      const id = joinPath(write.patient, write.key);
+      const written =
+        recordCache.get(id) ??
+        (await readReview(api, write))?.operations.map(({ record }) => record) ??
+        [];
+      recordCache.set(id, written);
+      return written;
+    }),
+  );
+  const keys = others.flatMap(({ key }, index) =>
+    otherRecords[index]?.some((record) => records.has(record)) ? key : [],
   );
   return keys.length > 0
     ? `Other held writes change the same records, so this result may not be the final one: ${keys.join(', ')}. Decide on the oldest first.`

@@ -100,9 +100,11 @@ function createHoldPlacement(api, path) {
 
 /** @param {User} user */
 function renderUser({ teams, formerTeams, isSuspended, suspendedTeams, revokedDevices, devices }) {
-  const isKnown = [...teams, ...formerTeams, ...suspendedTeams].length > 0;
+  const isKnown = isSuspended || [...teams, ...formerTeams].length > 0;
+  const unknownText =
+    'This user has never been a member of a team. A reviewer or an administrator need not be one, and can still be suspended. Otherwise check for a typing error.';
   return [
-    renderAlert('warning', isKnown ? '' : 'No team knows this user. Check for a typing error.'),
+    renderAlert('warning', isKnown ? '' : unknownText),
     renderProperties({
       Status: isSuspended ? renderBadge('error', 'suspended') : 'not suspended',
       Teams: teams.join(', ') || 'none',

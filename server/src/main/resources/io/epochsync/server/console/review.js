@@ -1,13 +1,7 @@
 import { joinPath, ProblemError } from './admin-api.js';
 import { showLoadedStep } from './dialog.js';
 import { formatCount, formatTime } from './format.js';
-import {
-  findLastDecision,
-  findOverlapWarning,
-  hasSameContent,
-  listKeys,
-  readReview,
-} from './held-write.js';
+import { findLastDecision, hasSameContent, listKeys, readAssessedReview } from './held-write.js';
 import { readListing } from './listing.js';
 import { renderReview } from './review-view.js';
 import { createReferenceField, renderAlert } from './view.js';
@@ -16,7 +10,7 @@ import { createReferenceField, renderAlert } from './view.js';
  * @typedef {import('./dialog.js').Step} Step
  * @typedef {import('./dialog.js').Action} Action
  * @typedef {import('./held-write.js').HeldWrite} HeldWrite
- * @typedef {import('./held-write.js').HeldReview} HeldReview
+ * @typedef {import('./held-write.js').AssessedReview} HeldReview
  * @typedef {{version: number, duplicate?: boolean}} Result
  */
 
@@ -31,8 +25,8 @@ const DECISION_VERBS = {
  * a discarded one. A decision names all keys that its step shows, and the version that it shows.
  */
 export class Review {
-  /** As of the time at which the review was opened. */
-  #overlapWarning = '';
+  /** @type {import('./held-write.js').RecordCache} */
+  #recordCache = new Map();
   #api;
   #write;
   #title;
@@ -55,16 +49,13 @@ export class Review {
   }
 
   #readReview() {
-    return readReview(this.#api, this.#write);
+    return readAssessedReview(this.#api, this.#write, this.#recordCache);
   }
 
   async #loadFirstStep() {
     const review = await this.#readReview();
     if (!review) {
       return this.#createDecidedStep();
-    }
-    if (review.status === 'held') {
-      this.#overlapWarning = await findOverlapWarning(this.#api, review);
     }
     const isNewlyDiscarded = review.status !== this.#write.status;
     return this.#createDecisionStep(review, isNewlyDiscarded ? this.#describeDiscard(review) : '');
@@ -115,9 +106,16 @@ export class Review {
     if ([...shownKeys].some((key) => !latestKeys.has(key))) {
       return 'A colleague has discarded or purged a write of this group.';
     }
-    return latestKeys.size > shownKeys.size
-      ? 'A further write of this group has arrived.'
-      : 'The records have changed during the review.';
+    if (latestKeys.size > shownKeys.size) {
+      return 'A further write of this group has arrived.';
+    }
+    if (latest.isDecidable !== shown.isDecidable) {
+      return "The patient's teams have changed.";
+    }
+    if (latest.overlapWarning !== shown.overlapWarning) {
+      return latest.overlapWarning || 'No other held write changes these records any longer.';
+    }
+    return 'The records have changed during the review.';
   }
 
   /** @param {HeldReview} review a discarded write */
@@ -137,17 +135,20 @@ export class Review {
   }
 
   /**
-   * Returns the step for a write that the server no longer has as a held or discarded one.
+   * Returns the step for a write that the server no longer shows as a held or discarded one. A
+   * team's reviewer gets the same response after the patient has moved to another team.
    *
    * @returns {Promise<Step>}
    */
-  async #createDecidedStep() {
+  async #createDecidedStep(isKnownDecided = false) {
+    const absenceText =
+      isKnownDecided || !this.#api.findReviewTeams()
+        ? 'This write is no longer stored for review: it was released, or its data was purged.'
+        : "This write has left your teams' queues. If its patient has moved to another team, it may still be held there. Otherwise a decision or a purge has removed it.";
     const event = await findLastDecision(this.#api, this.#write);
     const verb = DECISION_VERBS[event?.action ?? ''];
     const notice =
-      event && verb
-        ? this.#describeDecision(event.actor, verb, event.at)
-        : 'This write is no longer stored for review: it was released, or its data was purged.';
+      event && verb ? this.#describeDecision(event.actor, verb, event.at) : absenceText;
     return { title: this.#title, notice, content: '' };
   }
 
@@ -163,8 +164,10 @@ export class Review {
         : [];
       return this.#createStep(review, notice, actions);
     }
-    if (!this.#api.canDecide()) {
-      return this.#createStep(review, 'A decision needs the scope admin:write or review:TEAM.', []);
+    if (!review.isDecidable) {
+      const text =
+        'A decision needs the scope admin:write or review:TEAM for a team of this patient.';
+      return this.#createStep(review, text, []);
     }
     const { group } = review;
     const quantity = group.length === 1 ? '' : ` all ${group.length}`;
@@ -177,11 +180,11 @@ export class Review {
     const verb = needsCopy(review) ? 'Copy' : 'Release';
     const label = `${verb}${quantity} ${hasConflicts(review) ? 'and overwrite' : 'to the chart'}`;
     const sendRelease = () => this.#releaseGroup(review);
-    const risks = [...listRisks(review), this.#overlapWarning].join(' ').trim();
+    const risks = [...listRisks(review), review.overlapWarning].join(' ').trim();
     const release = risks
       ? this.#createConfirmedAction(review, label, risks, sendRelease)
       : { label, className: 'primary', run: () => this.#runDecision(review, sendRelease) };
-    return this.#createStep(review, notice || this.#overlapWarning, [discard, release]);
+    return this.#createStep(review, notice || review.overlapWarning, [discard, release]);
   }
 
   /**
@@ -265,7 +268,7 @@ export class Review {
       createReleaseOptions(review),
     );
     if (results.some(({ duplicate }) => duplicate)) {
-      return this.#createDecidedStep();
+      return this.#createDecidedStep(true);
     }
     const [first, last] = [results[0]?.version, results.at(-1)?.version];
     return this.#createOutcomeStep(
@@ -296,7 +299,7 @@ export class Review {
     const text = 'Purged. No node serves the text, and the next sweep erases it from their disks.';
     return changed
       ? { title: this.#title, content: renderAlert('success', text) }
-      : this.#createDecidedStep();
+      : this.#createDecidedStep(true);
   }
 
   /**
@@ -361,6 +364,14 @@ export function listRisks(review) {
       ? `This removes ${formatCount(removed.length, 'field')} from record ${record}.`
       : [];
   });
+  const overwritten = review.group.flatMap(({ overwrites }) =>
+    overwrites.map(({ record, field }) => `${field} of record ${record}`),
+  );
+  if (overwritten.length > 0) {
+    risks.unshift(
+      `This replaces values that the author had not seen: ${[...new Set(overwritten)].join(', ')}.`,
+    );
+  }
   if (hasConflicts(review)) {
     risks.unshift(
       'This overwrites each change marked as a conflict, which the author had not seen.',
