@@ -5,31 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochsync.core.command.Authority;
 import io.epochsync.core.command.Command;
-import io.epochsync.core.patient.IdempotencyKeys;
 import io.epochsync.core.testing.TestCluster;
 import io.epochsync.core.testing.TestReplica;
 import io.epochsync.protocol.Field;
 import io.epochsync.protocol.Mutation;
-import io.epochsync.protocol.MutationResult;
 import io.epochsync.protocol.Operation;
 import io.epochsync.protocol.Operations;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 final class RepeatedKeyTest extends PatientFixture {
-  @Test
-  void keyIsRememberedAfterClocksThatWereAheadAreCorrected() {
-    long offsetMillis = 2 * IdempotencyKeys.RETENTION_MILLIS;
-    cluster.advanceTime(offsetMillis);
-    writeAtVersion(createTimestampedKey(0), OTHER_DEVICE, 1, updateChart("bed", 1));
-    cluster.advanceTime(-offsetMillis);
-    String key = createTimestampedKey(0);
-
-    assertThat(writeOperations(key, updateChart("dose", 1))).isEqualTo(createApplied(3));
-    assertThat(writeOperations(key, updateChart("dose", 1)))
-        .isEqualTo(MutationResult.applied(3, true, List.of()));
-  }
-
   @Test
   void storedKeyIsAnsweredWithoutDecodingRecords() {
     // The note makes the checkpoint fold the journal, and is too short for a page of its own.

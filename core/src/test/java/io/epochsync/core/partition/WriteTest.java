@@ -148,13 +148,14 @@ final class WriteTest extends PatientFixture {
   }
 
   @Test
-  void keyCommittedBehindTheHorizonIsNotAppliedTwice() {
+  void keyCommittedBehindTheHorizonIsRemembered() {
     writeOperations(createTimestampedKey(0), updateChart("bed", 1));
     cluster.advanceTime(-2 * IdempotencyKeys.RETENTION_MILLIS);
     String key = createTimestampedKey(0);
 
     assertThat(writeOperations(key, updateChart("bed", 2))).isEqualTo(createApplied(3));
-    assertThat(writeOperations(key, updateChart("bed", 2)).reason()).isEqualTo(Reason.KEY_EXPIRED);
+    assertThat(writeOperations(key, updateChart("bed", 2)))
+        .isEqualTo(MutationResult.applied(3, true, List.of()));
   }
 
   @Test
