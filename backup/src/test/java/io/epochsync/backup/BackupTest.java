@@ -425,8 +425,8 @@ final class BackupTest {
 
   @Test
   void postponesTheExpiryWhileTheNextSnapshotCannotStart() throws Exception {
-    runOnce(Duration.ZERO);
     interval = Duration.ofMillis(10);
+    runOnce(Duration.ZERO);
     CompletableFuture<Long> blockedMillis = new CompletableFuture<>();
     source.snapshotListener =
         _ -> {
