@@ -6,10 +6,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.PriorityBlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 
 /** The background threads of a node's {@link NettyEventLoop}s. Thread-safe. */
 final class WorkerPools {
@@ -27,22 +26,8 @@ final class WorkerPools {
   private final ExecutorService maintenance;
   private final ExecutorService logWriter = createPool("log-write", 1);
   private final ExecutorService logReader = createPool("log-read", 1);
-  private final AtomicLong nextSequence = new AtomicLong();
-
-  private record RankedJob(Priority priority, long sequence, Runnable job)
-      implements Runnable, Comparable<RankedJob> {
-    @Override
-    public void run() {
-      job.run();
-    }
-
-    @Override
-    public int compareTo(RankedJob other) {
-      return priority != other.priority
-          ? priority.compareTo(other.priority)
-          : Long.compare(sequence, other.sequence);
-    }
-  }
+  private final RankedJobs urgentJobs = new RankedJobs(System::nanoTime);
+  private final RankedJobs workerJobs = new RankedJobs(System::nanoTime);
 
   WorkerPools(int workerCount, int shardCount) {
     urgentWorkers = createRankedPool("urgent-worker", workerCount, Thread.NORM_PRIORITY);
@@ -55,8 +40,9 @@ final class WorkerPools {
 
   void execute(Priority priority, Runnable job) {
     switch (priority) {
-      case URGENT, BULK_WRITE -> urgentWorkers.execute(rankJob(priority, job));
-      case READ, BULK_READ -> workers.execute(rankJob(priority, job));
+      case URGENT, BULK_WRITE ->
+          submitJob(urgentWorkers, urgentJobs, job, priority == Priority.BULK_WRITE);
+      case READ, BULK_READ -> submitJob(workers, workerJobs, job, priority == Priority.BULK_READ);
       case MAINTENANCE -> maintenance.execute(job);
       case LOG_WRITE -> logWriter.execute(job);
       case LOG_READ -> logReader.execute(job);
@@ -77,8 +63,11 @@ final class WorkerPools {
     }
   }
 
-  private RankedJob rankJob(Priority priority, Runnable job) {
-    return new RankedJob(priority, nextSequence.getAndIncrement(), job);
+  /** The thread that runs the pool's task decides which of {@code jobs} is next. */
+  private static void submitJob(
+      ExecutorService pool, RankedJobs jobs, Runnable job, boolean isBulk) {
+    jobs.addJob(job, isBulk);
+    pool.execute(() -> jobs.takeJob().run());
   }
 
   private static ThreadPoolExecutor createRankedPool(
@@ -88,7 +77,7 @@ final class WorkerPools {
         threadCount,
         0,
         TimeUnit.SECONDS,
-        new PriorityBlockingQueue<>(),
+        new LinkedBlockingQueue<>(),
         new DefaultThreadFactory(name, true, threadPriority));
   }
 
