@@ -7,5 +7,5 @@ Found by an independent tester (a model). Pushes of 800 kB whose callers timed o
 - **Fix.** As for [T41](bug-shared-patient-crash-loop.md): fragments are buffered changes, so they cause checkpoints, leave memory,
   and are subject to the pause of [T40](bug-catch-up-heap-exhaustion.md).
 - **Tests.** `LargeMessageTest.undeliveredFragmentsAreChargedUntilTheyAreTrimmed` and
-  `checkpointWritesFragmentsInBoundedBatchesAndReleasesThem`, `cases/memory/abandoned_shared_pushes`.
+  `checkpointWritesFragmentsInBoundedBatchesAndReleasesThem`, the tester's case `abandoned_shared_pushes`.
 - **Cost.** That of T41.

@@ -9,5 +9,5 @@ next checkpoint, and again after a restart.
   a crash has omitted. A journal row ends after 1 MiB.
 - **Rejected.** Postponing folds to a later checkpoint, because the erasure of purged records depends on them. Writing pages
   ahead, because a handoff would send unreferenced ones, which no purge reaches.
-- **Tests.** `JournalFoldTest`, `cases/memory/concurrent_folds_heap_exhaustion`.
+- **Tests.** `JournalFoldTest`, the tester's case `concurrent_folds_heap_exhaustion`.
 - **Cost.** The table `PENDING_FOLD`. A pending fold writes its newest entries once more. Not measured.

@@ -6,5 +6,5 @@ Found by an independent tester (a model). Nodes with 384 MiB exited at the check
 - **Fix.** `SymbolTable` hashes at most 262,142 symbols, and appends later ones without a lookup. From that many distinct words, or a
   million words in all, `TextSequence` takes the rest of each value as one word. Existing readers decode both.
 - **Tests.** `ChangeBlockTest.millionsOfWordsNeedBoundedMemory` and `manyDistinctNamesNeedBoundedMemory`,
-  `cases/memory/distinct_words_heap_exhaustion`.
+  the tester's case `distinct_words_heap_exhaustion`.
 - **Cost.** Two comparisons for each word. Such a block compresses less. Not measured.

@@ -10,6 +10,6 @@ reported a missing page and stopped, and the partition was down until a restart.
   thread finds the content, its page generation and the partition's state still current; otherwise the job is unavailable.
   That covers reads that outlive a snapshot's installation, which could halt the node. An index whose page a fold has
   replaced is built again, instead of reporting that the patient has records.
-- **Tests.** `OutdatedReadTest`, `StoreJobsTest`, `cases/answers/read_during_move_stops_replica` and
-  `cases/answers/queued_state_after_eviction`.
+- **Tests.** `OutdatedReadTest`, `StoreJobsTest`, the tester's case `read_during_move_stops_replica` and
+  the tester's case `queued_state_after_eviction`.
 - **Cost.** One small object for each content snapshot. Not measured.

@@ -7,5 +7,5 @@ Found by an independent tester (a model). A purge or push that named 2,618 of a 
   seven times its size.
 - **Fix.** Once an image's pages would exceed 8 MiB, a lookup decodes one page at a time and keeps a `RecordExcerpt` of the named
   records. A purge or a status call keeps only their statuses, and the check of the size limit only the pages' sizes.
-- **Tests.** `RecordExcerptTest`, `cases/memory/many_small_records`. The simulation's small pages use excerpts too.
+- **Tests.** `RecordExcerptTest`, the tester's case `many_small_records`. The simulation's small pages use excerpts too.
 - **Cost.** In such a patient, the first write to each further record decodes its page again. Not measured.

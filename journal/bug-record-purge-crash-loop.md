@@ -8,5 +8,5 @@ turn. So did three purges of 10,000 records in patients of 64 teams.
 - **Fix.** A delivery ends when its purged patients exceed 4 MiB, and the source sends the rest again. The messages share their
   bytes ([T41](bug-shared-patient-crash-loop.md)), purged IDs are charged by their length, and changed pages count toward the
   pause of [T40](bug-catch-up-heap-exhaustion.md).
-- **Tests.** `PurgeDeliveryTest`, `cases/memory/record_purge_batch_heap_exhaustion` and `cases/memory/record_purge_of_shared_patient`.
+- **Tests.** `PurgeDeliveryTest`, the tester's case `record_purge_batch_heap_exhaustion` and the tester's case `record_purge_of_shared_patient`.
 - **Cost.** Purges of many large patients take more log entries. Not measured.

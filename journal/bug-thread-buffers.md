@@ -6,5 +6,5 @@ Found by an independent tester (a model). After values of 1 MB, an idle node wit
   size estimate omitted most of its arrays.
 - **Fix.** Arrays above 64 KiB and block writers share a `ScratchBudget` of a sixteenth of the heap. A thread without a share
   allocates for each use. The largest array now fits one region.
-- **Tests.** `ScratchArrayTest`, `cases/memory/thread_buffers_heap_exhaustion`.
+- **Tests.** `ScratchArrayTest`, the tester's case `thread_buffers_heap_exhaustion`.
 - **Cost.** More garbage for large values on small heaps. Not measured.

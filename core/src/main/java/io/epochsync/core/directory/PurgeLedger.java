@@ -7,6 +7,7 @@ import io.epochsync.core.store.CachedStore;
 import io.epochsync.core.store.Checkpoint;
 import io.epochsync.core.store.PagedMap;
 import io.epochsync.core.store.Prefetch;
+import io.epochsync.core.store.RowBatch;
 import io.epochsync.core.store.RowValue;
 import io.epochsync.core.store.Store;
 import io.epochsync.core.store.Table;
@@ -21,6 +22,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +40,9 @@ public final class PurgeLedger {
   /** The memory of a record ID until a checkpoint has stored its purge. */
   private static final int BUFFERED_BYTES_PER_RECORD = 100;
 
+  /** The ID itself, its two lists in the purge's row, and its audit event. */
+  private static final int COPIES_PER_RECORD = 4;
+
   private final CachedStore store;
   private final Map<String, PagedMap<Key, RowValue<Key>>> indexesByName = new HashMap<>();
   private final PagedMap<Key, RowValue<Key>> idIndex;
@@ -47,6 +52,9 @@ public final class PurgeLedger {
 
   /** For each purge whose row is missing or outdated, work that returns its current state. */
   private final Map<String, Function<Store, Purge>> unstoredById = new HashMap<>();
+
+  /** Those of them whose rows are in the atomic batch, which follows the early steps. */
+  private final Set<String> atomicIds = new HashSet<>();
 
   private long purgeCount;
 
@@ -199,8 +207,12 @@ public final class PurgeLedger {
   }
 
   private void indexPurge(Purge purge) {
+    atomicIds.add(purge.id());
     savePurge(purge.withoutRecords(), _ -> purge);
-    store.changes.addBufferedBytes((long) BUFFERED_BYTES_PER_RECORD * purge.records().size());
+    for (String record : purge.records()) {
+      store.changes.addBufferedBytes(
+          BUFFERED_BYTES_PER_RECORD + COPIES_PER_RECORD * record.length());
+    }
     idIndex.add(new Key(purge.id()).toValue());
     timeIndex.add(new Key(formatTimeKey(purge.fencedAtMillis(), purge.id())).toValue());
     for (String record : purge.listMissingRecords()) {
@@ -212,14 +224,27 @@ public final class PurgeLedger {
         .putRow(Table.PURGE_HEAD.getPrefix(), HEAD_CODEC, new Head(++purgeCount));
   }
 
-  /** {@code reader} returns {@code purge} with its record IDs. */
+  /**
+   * {@code reader} returns {@code purge} with its record IDs. A sweep rewrites the rows of all
+   * purges, so the new stage of a stored one is an early step.
+   */
   private void savePurge(Purge purge, Function<Store, Purge> reader) {
     Checkpoint checkpoint = store.changes.getNextCheckpoint();
     unstoredById.put(purge.id(), reader);
-    checkpoint.addStep(
+    BiConsumer<Store, RowBatch> step =
         (source, batch) ->
-            batch.put(Table.PURGE.createKey(purge.id()), CODEC.encode(reader.apply(source))));
-    checkpoint.addCompletion(() -> unstoredById.remove(purge.id(), reader));
+            batch.put(Table.PURGE.createKey(purge.id()), CODEC.encode(reader.apply(source)));
+    if (atomicIds.contains(purge.id())) {
+      checkpoint.addStep(step);
+    } else {
+      checkpoint.addEarlyStep(step);
+    }
+    checkpoint.addCompletion(
+        () -> {
+          if (unstoredById.remove(purge.id(), reader)) {
+            atomicIds.remove(purge.id());
+          }
+        });
     byte[] unerasedKey = Table.UNERASED_PURGE.createKey(purge.sequence());
     if (purge.stage() == Purge.Stage.ERASED) {
       unerasedBySequence.remove(purge.sequence());

@@ -184,12 +184,12 @@ public final class Outbox extends Persistent {
     long sequence = Math.max(trimmedSequence, storedLastSequence);
     if (sequence < lastSequence) {
       Row storedRow = new Row(destination, storedTrimmedSequence, storedLastSequence);
-      checkpoint.addEarlyStep(batch -> batch.put(rowKey, ROW_CODEC.encode(storedRow)));
+      checkpoint.addEarlyStep((_, batch) -> batch.put(rowKey, ROW_CODEC.encode(storedRow)));
       checkpoint.addCompletion(() -> releaseFragments(lastSequence));
     }
     for (Fragment fragment : listBufferedFragments(sequence, lastSequence)) {
       byte[] key = createFragmentKey(++sequence);
-      checkpoint.addEarlyStep(batch -> batch.put(key, fragment.encode()));
+      checkpoint.addEarlyStep((_, batch) -> batch.put(key, fragment.encode()));
     }
     storedTrimmedSequence = trimmedSequence;
     storedLastSequence = lastSequence;
@@ -204,7 +204,7 @@ public final class Outbox extends Persistent {
           if (row.lastSequence == null || getLastSequence() < row.lastSequence) {
             addLength(value.length);
           } else {
-            changes.getNextCheckpoint().addEarlyStep(batch -> batch.delete(key));
+            changes.getNextCheckpoint().addEarlyStep((_, batch) -> batch.delete(key));
           }
         });
     storedTrimmedSequence = trimmedSequence;

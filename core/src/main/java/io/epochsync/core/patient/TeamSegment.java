@@ -121,7 +121,7 @@ public final class TeamSegment {
     if (change == null) {
       ByteWriter record = owner.acquireScratch();
       SegmentRecord.writeEntry(link, copy.content.getId(), entry, copy.getPatient(), record);
-      log.appendRecord(record);
+      appendScratch(record);
     } else {
       appendChange(link, copy.content.getId(), entry, change);
     }
@@ -139,7 +139,7 @@ public final class TeamSegment {
     ByteWriter record = owner.acquireScratch();
     long link = copy.content.computeLink(log.getEndPosition());
     int rowBytes = SegmentRecord.writeChange(link, copy.content.getId(), change, offset, record);
-    long position = log.appendRecord(record);
+    long position = appendScratch(record);
     getTail().addChange(offset, position, rowBytes, change.committedAtMillis);
     listCopy(copy);
     chargeEntry(copy.content.linkEntry(change, position), position);
@@ -210,7 +210,14 @@ public final class TeamSegment {
     ByteWriter record = owner.acquireScratch();
     int rowBytes = SegmentRecord.writeChange(link, contentId, entry, change, record);
     getTail()
-        .addChange(change.offset(), log.appendRecord(record), rowBytes, change.committedAtMillis());
+        .addChange(change.offset(), appendScratch(record), rowBytes, change.committedAtMillis());
+  }
+
+  /** Appends and releases the scratch writer {@code record}, and returns its position. */
+  private long appendScratch(ByteWriter record) {
+    long position = log.appendRecord(record);
+    owner.releaseScratch();
+    return position;
   }
 
   private void linkEntry(PatientCopy copy, JournalEntry entry, long position) {

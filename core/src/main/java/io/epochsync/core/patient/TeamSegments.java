@@ -99,10 +99,16 @@ public final class TeamSegments {
     memoryBytes += byteCount;
   }
 
-  /** Returns an empty writer, which is valid until the next call. */
+  /** Returns an empty writer, which is valid until {@link #releaseScratch}. */
   ByteWriter acquireScratch() {
-    scratch = scratch.size() > MAX_SCRATCH_BYTES ? new ByteWriter() : scratch;
     scratch.clear();
     return scratch;
+  }
+
+  /** Drops a large buffer, which each partition would otherwise keep until its next write. */
+  void releaseScratch() {
+    if (scratch.size() > MAX_SCRATCH_BYTES) {
+      scratch = new ByteWriter();
+    }
   }
 }

@@ -173,6 +173,7 @@ final class PatientArchive {
         lostWriteCount += entry.held() == null ? 0 : 1;
       }
     }
+    image.loadStatuses(purgedRecords);
     for (String id : purgedRecords) {
       boolean isRecord = HeldWrite.findPurgedKey(id) == null;
       boolean takesVersion = isRecord && image.getStatus(id) != RecordStatus.PURGED;

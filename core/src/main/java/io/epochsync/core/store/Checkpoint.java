@@ -17,7 +17,7 @@ public final class Checkpoint {
   /** Bounds the stored content that the atomic batch rewrites, as opposed to new changes. */
   private static final int MAX_REWRITTEN_BYTES = 8 << 20;
 
-  private final List<Consumer<RowBatch>> earlySteps = new ArrayList<>();
+  private final List<BiConsumer<Store, RowBatch>> earlySteps = new ArrayList<>();
   private final List<Consumer<Store>> lateSteps = new ArrayList<>();
   private final List<BiConsumer<Store, RowBatch>> steps = new ArrayList<>();
   private final List<Runnable> completions = new ArrayList<>();
@@ -30,9 +30,9 @@ public final class Checkpoint {
 
   /**
    * Adds a step whose rows can be written before the atomic batch. A crash can leave them without
-   * that batch, so a load must recognize them.
+   * that batch, so a load must recognize them, or the replay must write them again.
    */
-  public void addEarlyStep(Consumer<RowBatch> step) {
+  public void addEarlyStep(BiConsumer<Store, RowBatch> step) {
     earlySteps.add(step);
   }
 
@@ -75,8 +75,8 @@ public final class Checkpoint {
 
   private void writeThroughAtomicBatch(Store store) {
     RowBatch batch = new RowBatch();
-    for (Consumer<RowBatch> step : earlySteps) {
-      step.accept(batch);
+    for (BiConsumer<Store, RowBatch> step : earlySteps) {
+      step.accept(store, batch);
       if (batch.getByteCount() >= MAX_EARLY_BATCH_BYTES) {
         store.write(batch);
         batch = new RowBatch();

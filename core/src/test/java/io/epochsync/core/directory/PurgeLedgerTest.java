@@ -2,14 +2,54 @@ package io.epochsync.core.directory;
 
 import static io.epochsync.core.testing.TestCluster.NORTH;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochsync.core.command.Command;
+import io.epochsync.core.store.ObservedStore;
+import io.epochsync.core.store.Store;
 import io.epochsync.core.testing.TestCluster;
 import io.epochsync.core.testing.TestReplica;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 final class PurgeLedgerTest {
+  @Test
+  void sweepRewritesStoredPurgesInBoundedBatchesThatAReplayRepeats() {
+    TestCluster cluster = new TestCluster();
+    int partition = cluster.getDirectoryPartition("p1");
+    TestReplica replica = cluster.getLeader(partition);
+    cluster.assignPatient("p1", NORTH);
+    List<String> records = IntStream.range(0, 2_000).mapToObj("%0128d"::formatted).toList();
+    List<String> ids = IntStream.range(0, 24).mapToObj(index -> "purge" + index).toList();
+    for (String id : ids) {
+      cluster.runOperation(
+          Target.ofPatient("p1"), new AccessOperation.PurgePatient(id, records, null));
+    }
+    replica.writeCheckpoint();
+    cluster.commitCommand(partition, new Command.AdvancePurges(ids.size(), Purge.Stage.SWEEPING));
+    cluster.commitCommand(partition, new Command.AdvancePurges(ids.size(), Purge.Stage.ERASED));
+    Store crashingStore =
+        new ObservedStore(
+            replica.getStore(),
+            () -> {},
+            batch -> {
+              assertThat(batch.getByteCount()).isLessThan(5 << 20);
+              throw new IllegalStateException("crash");
+            });
+
+    assertThatThrownBy(() -> replica.getPartition().captureCheckpoint().write(crashingStore))
+        .hasMessage("crash");
+
+    replica.reloadPartition();
+    replica.writeCheckpoint();
+    PurgeLedger ledger = replica.getPartition().getDirectory().getPurgeLedger();
+    assertThat(ledger.getUnerasedPurges()).isEmpty();
+    assertThat(ledger.createReader(ids).apply(replica.getStore()).map(Purge::stage))
+        .hasSameSizeAs(ids)
+        .containsOnly(Purge.Stage.ERASED);
+  }
+
   @Test
   void restartLoadsOnlyUnerasedPurgesAndListsAll() {
     TestCluster cluster = new TestCluster();

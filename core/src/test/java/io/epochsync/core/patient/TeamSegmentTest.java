@@ -32,6 +32,17 @@ final class TeamSegmentTest {
   }
 
   @Test
+  void largeRecordLeavesNoBufferBehind() {
+    TeamSegments segments = replica.getPartition().getSegments();
+    cluster.writeRecords(
+        NORTH,
+        "p1",
+        Operation.create("photo", TestCluster.createField("jpeg", "x".repeat(1 << 19))));
+
+    assertThat(segments.acquireScratch().getArray().length).isLessThan(1 << 16);
+  }
+
+  @Test
   void checkpointOnlyAppendsOneRow() {
     writeRecords("p1", "a", "b");
     replica.writeCheckpointWithoutFlush();

@@ -119,7 +119,12 @@ final class EventWriter {
 
   /** Writes create operations as an array of records with their fields. */
   static void writeRecords(JsonOutput output, Operations records) {
-    output.writeSymbol('[');
+    writeRecordElements(output.writeSymbol('['), records);
+    output.writeSymbol(']');
+  }
+
+  /** Appends {@code records} to an open array. */
+  static void writeRecordElements(JsonOutput output, Operations records) {
     byte[] bytes = records.getBytes();
     for (OperationScanner scanner = records.scan(); scanner.nextOperation(); ) {
       output
@@ -132,7 +137,6 @@ final class EventWriter {
       }
       output.writeSymbol('}').writeSymbol('}');
     }
-    output.writeSymbol(']');
   }
 
   /** Writes the fields of the one record that {@code creation} creates, or null. */

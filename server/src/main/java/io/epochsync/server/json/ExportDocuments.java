@@ -14,27 +14,34 @@ import io.epochsync.core.patient.HeldMutation;
 import io.epochsync.core.patient.HeldWrite;
 import io.epochsync.core.patient.JournalEntry;
 import io.epochsync.core.patient.PatientImage;
+import io.epochsync.core.patient.RecordSet;
 import io.epochsync.core.recovery.ExportPage;
+import io.epochsync.protocol.ByteWriter;
+import io.epochsync.protocol.Limits;
 import io.epochsync.protocol.Operations;
 import java.util.List;
 import java.util.Objects;
 
 /** Encodes the pages of the change export. */
 public final class ExportDocuments {
-  private final JsonOutput output = new JsonOutput(4096);
+  private final JsonOutput output;
   private final Hashes hashes;
 
-  private ExportDocuments(Hashes hashes) {
+  private ExportDocuments(ByteWriter writer, Hashes hashes) {
+    output = new JsonOutput(writer);
     this.hashes = hashes;
   }
 
   public static byte[] encodePage(ExportPage page, Hashes hashes) {
-    ExportDocuments documents = new ExportDocuments(hashes);
-    JsonOutput output = documents.output.writeSymbol('{').writeName("events").writeSymbol('[');
-    page.records().stream().filter(ExportDocuments::isPublic).forEach(documents::writeRecord);
+    return ByteWriter.encodeExactly(writer -> new ExportDocuments(writer, hashes).writePage(page));
+  }
+
+  private void writePage(ExportPage page) {
+    output.writeSymbol('{').writeName("events").writeSymbol('[');
+    page.records().stream().filter(ExportDocuments::isPublic).forEach(this::writeRecord);
     output.writeSymbol(']');
     Long heartbeatMillis = page.heartbeatMillis();
-    documents.writeMembers(
+    writeMembers(
         Documents.createObject()
             .put("cursor", page.cursor())
             .putPOJO("replicas", page.replicas())
@@ -42,7 +49,7 @@ public final class ExportDocuments {
             .put(
                 "heartbeat",
                 heartbeatMillis == null ? null : Documents.formatTime(heartbeatMillis)));
-    return output.writeSymbol('}').toByteArray();
+    output.writeSymbol('}');
   }
 
   /** Only a backup needs the other events. */
@@ -129,7 +136,14 @@ public final class ExportDocuments {
     startPatientEvent("state", state.patient(), draft.getEntryCount())
         .writeName("version")
         .writeNumber(draft.image.getVersion());
-    EventWriter.writeRecords(output.writeName("records"), draft.image.getRecords().encodeAll());
+    output.writeName("records").writeSymbol('[');
+    for (String after = ""; after != null; ) {
+      RecordSet.Chunk chunk =
+          draft.image.getRecords().encodeChunk(after, Limits.DEFAULT_PAGE_BYTES);
+      EventWriter.writeRecordElements(output, chunk.records());
+      after = chunk.resumeAfter();
+    }
+    output.writeSymbol(']');
     output.writeName("held").writeSymbol('[');
     for (HeldMutation held : draft.image.getLedger().getHeldMutations()) {
       output.writeSeparator().writeSymbol('{').writeMember("key", held.write().key());

@@ -1,0 +1,8 @@
+# T52: mixed load stopped a node with the smallest heap
+
+Found by an independent tester (a model). Pushes, pulls and reassignments of eight patients of 30 MB stopped a node with 384 MiB.
+
+- **Cause.** Not isolated. The load has the uncharged messages of [T41](bug-shared-patient-crash-loop.md), the concurrent folds of
+  [T44](bug-concurrent-folds.md) and the buffers of [T54](bug-thread-buffers.md).
+- **Fix.** None of its own: the case passes with the fixes of those bugs.
+- **Test.** `cases/memory/mixed_load_on_smallest_heap`.
