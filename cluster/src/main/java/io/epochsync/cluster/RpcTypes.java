@@ -68,6 +68,7 @@ public final class RpcTypes {
   public static final int LIST_DIRECTORY_PATIENTS = 103;
   public static final int PREVIEW_PURGE = 104;
   public static final int PREVIEW_IMPORT = 105;
+  public static final int PREVIEW_PURGE_RESULT = 110;
   public static final int FIND_SUSPENSION = 111;
 
   public static final int CONFIRM_POSITION = 107;

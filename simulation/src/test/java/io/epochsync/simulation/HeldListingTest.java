@@ -7,6 +7,7 @@ import io.epochsync.consensus.simulated.SimulatedNetwork;
 import io.epochsync.protocol.Mutation;
 import io.epochsync.protocol.Operation;
 import io.epochsync.protocol.Operations;
+import io.epochsync.simulation.cluster.ClusterShape;
 import io.epochsync.simulation.cluster.SimulatedNode;
 import io.epochsync.simulation.workload.Administrator;
 import java.util.ArrayList;
@@ -22,7 +23,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class HeldListingTest {
   private static final int MOVE_COUNT = 100;
 
-  private final Scenario scenario = new Scenario(3);
+  private Scenario scenario = new Scenario(3);
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
@@ -120,6 +121,31 @@ final class HeldListingTest {
       scenario.awaitResult(administrator.assignPatient(patient, List.of("north")));
     }
     assertThat(checkedCount).isPositive();
+  }
+
+  @Test
+  void listingThatSpansAMoveAndARestartOfItsSourceIsRefused() {
+    scenario = new Scenario(new ClusterShape(3, 3, 1, 1 << 20, 1L << 30, Long.MAX_VALUE, 300_000));
+    scenario.awaitResult(scenario.administrator.createTeam("west"));
+    SimulatedNode source = findTeamLeader("north");
+    SimulatedNode newHome = findTeamLeader("south");
+    SimulatedNode observer = findTeamLeader("west");
+    List<String> patients = List.of("p1", "p2", "p3", "p4", "p5", "p6");
+    patients.forEach(this::holdWrite);
+    scenario.cluster.getNetwork().blockLink(observer.getMachine(), source.getMachine());
+    var listing = listHeldKeys(observer, null, null);
+    scenario.scheduler.runFor(100);
+    // Only the moves whose directory is not on the observer can finish.
+    Administrator administrator = new Administrator(scenario.cluster, List.of(newHome));
+    patients.forEach(patient -> administrator.assignPatient(patient, List.of("south")));
+    scenario.scheduler.runFor(500);
+    source.stopProcess();
+    scenario.awaitResult(source.getProcessExit());
+    source.startProcess();
+    scenario.cluster.getNetwork().unblockLinks();
+
+    Throwable refusal = scenario.awaitResult(listing.handle((_, failure) -> failure));
+    assertThat(refusal).hasMessageContaining("a replica started during the call");
   }
 
   private SimulatedNode findTeamLeader(String team) {

@@ -3,7 +3,6 @@ package io.epochsync.cluster.api;
 import io.epochsync.core.directory.AccessResult;
 import io.epochsync.core.directory.LegalHold;
 import io.epochsync.core.directory.Purge;
-import io.epochsync.core.directory.PurgeFindings;
 import io.epochsync.core.directory.Target;
 import io.epochsync.core.team.DeviceSync;
 import io.epochsync.protocol.ApiException;
@@ -141,8 +140,8 @@ public interface AdminService {
   CompletableFuture<List<ImportOutcome>> previewImport(
       String actor, List<ImportedPatient> patients);
 
-  /** Returns what {@link #purge} would find, or fails as it would. */
-  CompletableFuture<PurgeFindings> previewPurge(PurgeRequest request);
+  /** Returns what {@link #purge} would, or fails as it would. */
+  CompletableFuture<AccessResult> previewPurge(PurgeRequest request);
 
   /** Completes when the purge is fenced. */
   CompletableFuture<AccessResult> purge(AdminCall call, PurgeRequest request);

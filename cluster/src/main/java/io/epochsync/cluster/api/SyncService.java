@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +31,18 @@ public interface SyncService {
   }
 
   /** A write, and the records of which the tablet stores its text. */
-  record WriteQuery(String patient, String key, List<String> records) {}
+  record WriteQuery(String patient, String key, String joinedRecords) {
+    /** One string needs a tenth of the memory of a list of short IDs, which have no spaces. */
+    private static final Pattern SEPARATOR = Pattern.compile(" ");
+
+    public WriteQuery(String patient, String key, List<String> records) {
+      this(patient, key, String.join(" ", records));
+    }
+
+    public Stream<String> streamRecords() {
+      return joinedRecords.isEmpty() ? Stream.empty() : SEPARATOR.splitAsStream(joinedRecords);
+    }
+  }
 
   CompletableFuture<List<TeamRoute>> listTeams(Caller caller);
 

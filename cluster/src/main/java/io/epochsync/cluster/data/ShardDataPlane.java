@@ -102,6 +102,7 @@ final class ShardDataPlane implements DataPlane {
           PatientListing.LIST,
           Purges.READ_LEGAL_HOLD,
           Purges.PREVIEW,
+          Purges.PREVIEW_RESULT,
           ImportPreview.CHECK_FILL,
           LeaseGrantor.REQUEST_LEASE,
           LeaseGrantor.AWAIT_FENCE,

@@ -207,6 +207,20 @@ final class AccessRules {
         outcome, teams.size() + lost.size(), lost.isEmpty() ? null : home, fenced);
   }
 
+  /** Returns the outcome of {@code purge} if it does not run, or null. */
+  @Nullable AccessOutcome findSkippedPurge(
+      DirectoryEntry entry, PatientEntry patient, AccessOperation.PurgePatient purge) {
+    long epoch = patient.assignment().epoch();
+    if (patient.isPurged() || isPurgeRecorded.test(purge.purge())) {
+      boolean keepsId = isPurgeRecorded.test(purge.purge()) || !usesInitialRules();
+      return new AccessOutcome(
+          AccessOutcome.Status.UNCHANGED, epoch, keepsId ? purge.purge() : patient.purge());
+    }
+    return entry.legalHold == null
+        ? null
+        : AccessOutcome.of(AccessOutcome.Status.LEGAL_HOLD, epoch);
+  }
+
   private Progress purgePatient(
       DirectoryEntry entry,
       PatientEntry patient,
@@ -214,16 +228,9 @@ final class AccessRules {
       String actor,
       long timeMillis) {
     Assignment assignment = patient.assignment();
-    if (patient.isPurged() || isPurgeRecorded.test(purge.purge())) {
-      boolean keepsId = isPurgeRecorded.test(purge.purge()) || !usesInitialRules();
-      return Progress.finish(
-          new AccessOutcome(
-              AccessOutcome.Status.UNCHANGED,
-              assignment.epoch(),
-              keepsId ? purge.purge() : patient.purge()));
-    }
-    if (entry.legalHold != null) {
-      return Progress.finish(AccessOutcome.of(AccessOutcome.Status.LEGAL_HOLD, assignment.epoch()));
+    AccessOutcome skipped = findSkippedPurge(entry, patient, purge);
+    if (skipped != null) {
+      return Progress.finish(skipped);
     }
     TeamRef home = assignment.home();
     if (purge.records().isEmpty()) {

@@ -202,6 +202,34 @@ public final class Directory {
     users.readAheadPages(maxCount);
   }
 
+  /**
+   * Returns the result that {@code purge} would have now.
+   *
+   * @param findings what the home would report for a purge of records
+   * @param createsPatient whether an unknown patient would be reserved first
+   */
+  public AccessResult previewPurge(
+      String patient,
+      AccessOperation.PurgePatient purge,
+      @Nullable PurgeFindings findings,
+      boolean createsPatient) {
+    DirectoryEntry entry = findEntry(Target.ofPatient(patient));
+    AccessOutcome skipped;
+    if (entry != null && entry.patient != null) {
+      skipped = rules.findSkippedPurge(entry, entry.patient, purge);
+    } else {
+      skipped = createsPatient ? null : AccessOutcome.of(AccessOutcome.Status.PATIENT_UNKNOWN, 0);
+    }
+    DirectoryEntry draft = new DirectoryEntry(Target.ofPatient(patient));
+    if (skipped == null) {
+      draft.findings = findings;
+      return describePurge(draft, purge, AccessOutcome.of(AccessOutcome.Status.CHANGED, 0));
+    }
+    return skipped.status() == AccessOutcome.Status.UNCHANGED
+        ? describePurge(draft, purge, skipped)
+        : new AccessResult(skipped, List.of(), List.of());
+  }
+
   public PurgeLedger getPurgeLedger() {
     return purges;
   }
@@ -387,6 +415,11 @@ public final class Directory {
       entry.patient = patient.withPurge(purge.purge());
       changeListener.onPatientChanged(entry.toPatientListing());
     }
+    return describePurge(entry, purge, outcome);
+  }
+
+  private AccessResult describePurge(
+      DirectoryEntry entry, AccessOperation.PurgePatient purge, AccessOutcome outcome) {
     List<String> missingRecords = purges.listMissingRecords(entry, purge.records());
     AccessOutcome.Status status = outcome.status();
     if (!missingRecords.isEmpty() && missingRecords.size() == purge.records().size()) {

@@ -68,7 +68,7 @@ public final class Partition {
   private final OutgoingHandoffs outgoingHandoffs = new OutgoingHandoffs(this);
   private final BuildCache cache;
   private final Timeline timeline = new Timeline();
-  private final AuditLog auditLog = new AuditLog(changes);
+  private final AuditLog auditLog = new AuditLog(changes, this::getFeatureLevel);
   private final ExportLog exportLog;
   private final BackupCatalog backups = new BackupCatalog(changes);
   private final Directory directory;

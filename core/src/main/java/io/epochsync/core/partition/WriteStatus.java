@@ -5,7 +5,11 @@ import io.epochsync.core.patient.PatientImage;
 import io.epochsync.core.patient.RecordStatus;
 import io.epochsync.protocol.MutationResult;
 import io.epochsync.protocol.Operations;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,19 +18,27 @@ import org.jspecify.annotations.Nullable;
  * @param result the current outcome of the key, or null if the key is unknown or has expired
  */
 public record WriteStatus(@Nullable MutationResult result, List<String> purgedRecords) {
+  /** A query can name a million records, of which only this many are separate strings at a time. */
+  private static final int WINDOW_RECORD_COUNT = 10_000;
+
   /**
    * Reads the status of {@code key} and {@code records} from the image of a home, whose {@code
    * keyHorizonMillis} is given.
    */
   public static WriteStatus read(
-      PatientImage image, long keyHorizonMillis, String key, List<String> records) {
+      PatientImage image, long keyHorizonMillis, String key, Stream<String> records) {
     KeyOutcome outcome = image.findOutcome(key, keyHorizonMillis);
-    image.loadStatuses(records);
+    Set<String> purgedRecords = new LinkedHashSet<>();
+    records
+        .gather(Gatherers.windowFixed(WINDOW_RECORD_COUNT))
+        .forEach(
+            window -> {
+              image.loadStatuses(window);
+              window.stream()
+                  .filter(record -> image.getStatus(record) == RecordStatus.PURGED)
+                  .forEach(purgedRecords::add);
+            });
     return new WriteStatus(
-        outcome == null ? null : outcome.toResult(Operations.EMPTY),
-        records.stream()
-            .distinct()
-            .filter(record -> image.getStatus(record) == RecordStatus.PURGED)
-            .toList());
+        outcome == null ? null : outcome.toResult(Operations.EMPTY), List.copyOf(purgedRecords));
   }
 }

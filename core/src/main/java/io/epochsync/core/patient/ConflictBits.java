@@ -58,9 +58,10 @@ public final class ConflictBits {
     List<MutationResult.Conflict> found = new ArrayList<>(bits.cardinality());
     int bitIndex = 0;
     for (OperationScanner scanner = operations.scan(); scanner.nextOperation(); ) {
+      String record = scanner.getRecord();
       while (scanner.nextField()) {
         if (bits.get(bitIndex++)) {
-          found.add(new MutationResult.Conflict(scanner.getRecord(), scanner.getFieldName()));
+          found.add(new MutationResult.Conflict(record, scanner.getFieldName()));
         }
       }
     }

@@ -1,7 +1,6 @@
 package io.epochsync.core.recovery;
 
 import io.epochsync.core.audit.AuditEvent;
-import io.epochsync.core.audit.AuditLog;
 import io.epochsync.core.directory.Directory;
 import io.epochsync.core.directory.Purge;
 import io.epochsync.core.directory.PurgeLedger;
@@ -196,8 +195,7 @@ public record ExportPlanner(Partition state, ExportCursor cursor, int maxBytes, 
     return planItems(
         state
             .getAuditLog()
-            .createSearch(
-                new AuditLog.Query(after.timeMillis(), after.number(), null, MAX_PAGE_ITEMS))
+            .createRangeReader(after.number(), after.number() + MAX_PAGE_ITEMS)
             .andThen(
                 entries ->
                     entries

@@ -1,6 +1,7 @@
 package io.epochsync.core.team;
 
 import io.epochsync.core.model.Author;
+import io.epochsync.core.model.FeatureLevel;
 import io.epochsync.core.model.RecordCodec;
 import io.epochsync.core.store.CachedStore;
 import io.epochsync.core.store.ChangeTracker;
@@ -88,15 +89,17 @@ public final class DeviceRegistry {
    * Returns the changed rows, and a deleted one with the kind {@code TEAM_REMOVED}. Replicas report
    * pulls in any order, so neither the epoch nor the time goes back.
    */
-  public List<DeviceSync> recordSync(DeviceSync reported) {
+  public List<DeviceSync> recordSync(DeviceSync reported, int featureLevel) {
     DeviceSync sync = limitStores(reported);
     if (sync.kind() == DeviceSync.Kind.REMOVAL_CONFIRMED && findStoreWithCopy(sync) == null) {
       // Any user can send such a pull for any team.
       return List.of();
     }
     // A store that arrives with a cursor has pulled before, when its client sent no store ID.
+    // From feature level 4 on, that row stays, because other stores of the device can share it.
     boolean isUpgraded =
-        sync.store() != null
+        featureLevel < FeatureLevel.ATOMIC_CALLS
+            && sync.store() != null
             && sync.kind() != DeviceSync.Kind.STARTED
             && devices.find(sync.formatPosition()) == null;
     List<DeviceSync> changedRows = new ArrayList<>(1);

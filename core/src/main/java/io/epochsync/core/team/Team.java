@@ -275,7 +275,7 @@ public final class Team extends Persistent {
           case CONFIRMED -> checksOrder && isDenied && getDeviceRegistry().hasErasedSince(sync);
           default -> false;
         };
-    return isOutdated ? List.of() : getDeviceRegistry().recordSync(sync);
+    return isOutdated ? List.of() : getDeviceRegistry().recordSync(sync, featureLevel);
   }
 
   /** Makes every later cursor confirm {@link #RESTORE_EPOCH}, also in a team without patients. */

@@ -61,6 +61,28 @@ final class AuditLogTest {
   }
 
   @Test
+  void ordersByTimeAgainAfterAClockThatWasAhead() {
+    cluster.advanceTime(3_600_000);
+    cluster.assignPatient("p1", NORTH);
+    cluster.advanceTime(-3_600_000);
+    cluster.assignPatient("p1", SOUTH);
+    replica.writeCheckpoint();
+    replica.reloadPartition();
+    cluster.advanceTime(10);
+    long sinceMillis = cluster.getTimeMillis();
+    cluster.assignPatient("p1", NORTH);
+
+    for (Target target : Arrays.asList(null, PATIENT)) {
+      assertThat(searchEntries(new AuditLog.Query(0, 0, target, 10)))
+          .extracting(AuditLog.Entry::sequence)
+          .containsExactly(1L, 2L, 0L);
+      assertThat(searchEntries(new AuditLog.Query(sinceMillis, 0, target, 10)))
+          .extracting(AuditLog.Entry::sequence)
+          .containsExactly(2L, 0L);
+    }
+  }
+
+  @Test
   void returnsEachEntryOnceIfACheckpointPrecedesTheSearchJob() {
     cluster.assignPatient("p1", NORTH);
     var search =

@@ -333,8 +333,9 @@ final class RestoreTest {
     restoreArchive();
 
     assertThat(restored.getTeam(NEW_NORTH).getDeviceRegistry().streamDevicesAfter(""))
-        .hasSize(601)
-        .allMatch(sync -> sync.hasCopy() && sync.accessEpoch() == 0 && sync.store() != null);
+        .hasSize(602)
+        .allMatch(sync -> sync.hasCopy() && sync.accessEpoch() == 0)
+        .satisfiesOnlyOnce(sync -> assertThat(sync.store()).isNull());
     assertThat(
             restored
                 .getLeader(BackupCatalog.PARTITION)

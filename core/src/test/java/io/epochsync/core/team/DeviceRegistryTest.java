@@ -98,6 +98,14 @@ final class DeviceRegistryTest {
   }
 
   @Test
+  void upgradedStoreKeepsTheOtherOldStoresOfItsDeviceListed() {
+    reader.pullAll();
+    recordPull(null, false, new StartPosition.At(reader.getCursor()));
+    recordPull("upgraded", false, new StartPosition.At(reader.getCursor()));
+    assertThat(reloadEpochs()).hasSize(2);
+  }
+
+  @Test
   void pullWithoutStoreConfirmsNothing() {
     cluster.assignPatient("p1", NORTH);
     recordPull(null, false, new StartPosition.Beginning());

@@ -176,12 +176,10 @@ final class AccessRoutes {
         .get()
         .previewPurge(parsePurge(request))
         .thenApply(
-            findings ->
+            result ->
                 Response.createDocument(
-                    Documents.describeChange(
-                            findings.hasRemovedData() || !findings.missingRecords().isEmpty(),
-                            "already_purged")
-                        .putPOJO("missingRecords", findings.missingRecords())));
+                    describeResult(result, "already_purged")
+                        .putPOJO("missingRecords", result.missingRecords())));
   }
 
   /** Only a suspension keeps a grant that is not outdated from making the user a member. */

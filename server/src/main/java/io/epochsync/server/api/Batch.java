@@ -14,6 +14,7 @@ import io.epochsync.server.http.Request;
 import io.epochsync.server.http.Response;
 import io.epochsync.server.http.Route;
 import io.epochsync.server.http.Router;
+import io.epochsync.server.json.Documents;
 import io.epochsync.server.json.Parameters;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
@@ -28,6 +29,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
@@ -42,12 +44,16 @@ final class Batch {
   /** All of them must finish within one request timeout, even if their patients are large. */
   private static final int MAX_CONCURRENT_CALLS = 512;
 
+  /** Beyond this total, a refusal loses its lists, each of which can name a whole group. */
+  private static final int MAX_DETAILED_BYTES = 4 << 20;
+
   private final AdminService service;
   private final Executor workers;
   private final Response[] responses;
   private final List<Queue<Call>> teamCreations = new ArrayList<>();
   private final Map<Target, Queue<Call>> callsByTarget = new LinkedHashMap<>();
 
+  private final AtomicLong responseBytes = new AtomicLong();
   private volatile boolean hasUnfinishedTeamCreation;
 
   private record Call(int index, Request request) {}
@@ -156,7 +162,7 @@ final class Batch {
         .exceptionally(Response::createProblem)
         .thenAcceptAsync(
             response -> {
-              responses[call.index] = response;
+              responses[call.index] = limitResponse(response);
               if (isUnfinished(response)) {
                 if (AccessRoutes.findTarget(call.request) == null) {
                   hasUnfinishedTeamCreation = true;
@@ -194,6 +200,17 @@ final class Batch {
                       workers);
             },
             workers);
+  }
+
+  /** Encodes the body now, so that only the counted bytes stay in memory. */
+  private Response limitResponse(Response response) {
+    byte[] whole = response.body().get();
+    byte[] body =
+        responseBytes.addAndGet(whole.length) > MAX_DETAILED_BYTES
+                && response.contentType().equals(Response.PROBLEM_JSON)
+            ? Documents.shortenProblem(whole)
+            : whole;
+    return new Response(response.status(), response.contentType(), "", () -> body);
   }
 
   private static CompletableFuture<Response> invokeHandler(Request request) {

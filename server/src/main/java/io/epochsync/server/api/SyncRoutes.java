@@ -147,8 +147,8 @@ final class SyncRoutes {
         write.getIdentifier("patient"),
         write.getIdentifier("key"),
         write.hasMember("records")
-            ? write.getIdentifiers("records", Limits.MAX_MUTATION_BYTES)
-            : List.of());
+            ? write.getJoinedIdentifiers("records", Limits.MAX_MUTATION_BYTES)
+            : "");
   }
 
   private static Caller identifyReader(Request request, Parameters body) {

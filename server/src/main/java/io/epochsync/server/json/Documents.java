@@ -8,6 +8,7 @@ import io.epochsync.cluster.api.GatedResponse;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ErrorCode;
 import io.epochsync.protocol.TeamRoute;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Instant;
 import java.time.format.DateTimeFormatter;
@@ -54,6 +55,15 @@ public final class Documents {
         .put("status", code.getHttpStatus())
         .put("code", code.getWireName())
         .put("detail", detail);
+  }
+
+  /** Returns {@code problem} with only the members that every problem has. */
+  public static byte[] shortenProblem(byte[] problem) {
+    try {
+      return encode(MAPPER.readValue(problem, ObjectNode.class).retain("status", "code", "detail"));
+    } catch (IOException error) {
+      throw new UncheckedIOException(error);
+    }
   }
 
   public static byte[] encodeProblem(ApiException error) {

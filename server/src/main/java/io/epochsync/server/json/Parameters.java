@@ -91,6 +91,16 @@ public final class Parameters {
         .toList();
   }
 
+  /** Returns the elements of an array of identifiers, separated by spaces. */
+  public String getJoinedIdentifiers(String name, int maxCount) {
+    StringBuilder joined = new StringBuilder();
+    getArray(
+        name,
+        maxCount,
+        input -> joined.append(' ').append(input.readIdentifier("each element of " + name)));
+    return joined.isEmpty() ? "" : joined.substring(1);
+  }
+
   /** Returns the elements of an array of objects, each of which may have only {@code members}. */
   public List<Parameters> getObjects(String name, int maxCount, String... members) {
     return getArray(

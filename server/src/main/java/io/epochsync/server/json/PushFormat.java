@@ -7,6 +7,7 @@ import io.epochsync.protocol.MutationResult;
 import io.epochsync.protocol.PushCodec;
 import io.epochsync.protocol.PushReader;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
@@ -20,6 +21,9 @@ public enum PushFormat {
 
   private static final Pattern TEAM_MEMBER = Pattern.compile("\"team\"\\s*:\\s*\"([^\"]+)\"");
   private static final int MAX_SEARCHED_BYTES = 4 << 10;
+
+  /** Each conflict repeats its record's ID, so the list can be 20 times as large as the push. */
+  private static final int MAX_FIELD_CONFLICTS = 50_000;
 
   private final String mediaType;
 
@@ -79,10 +83,34 @@ public enum PushFormat {
 
   /** Returns the response body, given one result for each valid mutation of {@code push}. */
   public byte[] encodeResults(Push push, List<MutationResult> results) {
-    List<MutationResult> allResults = push.addRejections(results);
+    List<MutationResult> allResults = push.addRejections(limitConflicts(results));
     return this == JSON
         ? push.encodeJsonResults(allResults)
         : PushCodec.encodeResults(
             push.entries().isEmpty() ? "" : push.entries().getFirst().key(), allResults);
+  }
+
+  /** From the result that exceeds {@link #MAX_FIELD_CONFLICTS} on, conflicts name only records. */
+  private static List<MutationResult> limitConflicts(List<MutationResult> results) {
+    List<MutationResult> limited = new ArrayList<>(results.size());
+    long conflictCount = 0;
+    for (MutationResult result : results) {
+      conflictCount += result.conflicts().size();
+      limited.add(
+          conflictCount <= MAX_FIELD_CONFLICTS
+              ? result
+              : new MutationResult(
+                  result.status(),
+                  result.reason(),
+                  result.version(),
+                  result.duplicate(),
+                  result.conflicts().stream()
+                      .map(conflict -> new MutationResult.Conflict(conflict.record(), null))
+                      .distinct()
+                      .toList(),
+                  result.detail(),
+                  result.purgedRecords()));
+    }
+    return limited;
   }
 }

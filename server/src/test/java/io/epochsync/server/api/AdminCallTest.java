@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
@@ -96,6 +97,45 @@ class AdminCallTest {
 
     assertThat(sendWithKey("refused", "POST batch", batch)).contains("'status':409");
     assertThat(sendCall("GET patients/moved", "")).contains("'teams':['north']");
+  }
+
+  @Test
+  void dryRunHasTheResultOfThePurge() throws Exception {
+    node.createTeam("north", "nurse", "dry", "text");
+    String records = "{'scope':'records','patient':'dry','records':%s}";
+    assertDryRun(records.formatted("['typo']"));
+    assertDryRun(records.formatted("['typo']"));
+    assertDryRun(records.formatted("['chart']"));
+    assertDryRun(records.formatted("['chart','other']"));
+    sendCall("PUT patients/dry/legal-hold", "");
+    assertDryRun(records.formatted("['chart']"));
+    assertDryRun("{'scope':'patient','patient':'dry'}");
+    sendCall("DELETE patients/dry/legal-hold", "");
+    for (String patient : List.of("dry", "dry", "never")) {
+      assertDryRun("{'scope':'write','patient':'" + patient + "','key':'k'}");
+      assertDryRun("{'scope':'patient','patient':'" + patient + "'}");
+      assertDryRun(records.replace("dry", patient).formatted("['new']"));
+    }
+  }
+
+  private void assertDryRun(String body) throws Exception {
+    assertThat(sendCall("POST purges/dry-run", body))
+        .as(body)
+        .isEqualTo(
+            sendCall("POST purges", body).replaceFirst("'purge':'[^']*','status':'fenced',", ""));
+  }
+
+  @Test
+  void importReportsEachLineWhateverTheNumberOfUnknownTeams() throws Exception {
+    StringBuilder body = new StringBuilder();
+    for (int line = 0; line < 2_000; line++) {
+      String prefix = "'t" + line + "-";
+      List<String> teams = IntStream.range(0, 64).mapToObj(index -> prefix + index + "'").toList();
+      body.append("{'patient':'p0','teams':").append(teams).append("}\n");
+    }
+
+    assertThat(node.callAsAdmin("POST /v1/admin/import", body.toString()).get("errors").size())
+        .isEqualTo(2_000);
   }
 
   @Test

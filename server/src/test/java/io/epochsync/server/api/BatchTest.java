@@ -19,6 +19,7 @@ import io.epochsync.server.json.Documents;
 import java.lang.reflect.Proxy;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -59,6 +60,18 @@ class BatchTest {
     assertThat(paths).hasSize(1);
   }
 
+  @Test
+  void refusalsLoseTheirListsOnceTheResponseIsLarge() {
+    String[] calls = new String[100];
+    Arrays.fill(calls, formatGrant("grouped", "a"));
+
+    String response = runBatch(calls);
+
+    assertThat(response.length()).isLessThan(5 << 20);
+    assertThat(response.split("incomplete_group", -1)).hasSize(calls.length + 1);
+    assertThat(response.contains("missingKeys")).isTrue();
+  }
+
   private static String formatGrant(String team, String user) {
     return "/v1/admin/teams/" + team + "/members/" + user;
   }
@@ -68,6 +81,11 @@ class BatchTest {
     return switch (request.getPathParameter("team")) {
       case "down" -> failedFuture(new ApiException(ErrorCode.UNAVAILABLE, "no leader"));
       case "unknown" -> failedFuture(new ApiException(ErrorCode.NOT_FOUND, "no team"));
+      case "grouped" -> {
+        var problem = Map.of("code", "incomplete_group", "missingKeys", "k".repeat(100_000));
+        yield completedFuture(
+            new Response(409, Response.PROBLEM_JSON, "", () -> Documents.encode(problem)));
+      }
       default -> completedFuture(Response.createDocument(Map.of()));
     };
   }

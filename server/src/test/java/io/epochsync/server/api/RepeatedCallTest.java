@@ -50,6 +50,28 @@ class RepeatedCallTest {
     }
   }
 
+  @Test
+  void repeatedImportAndWritePurgeHaveTheirResultsAfterThePurgeOfThePatient(@TempDir Path directory)
+      throws Exception {
+    try (TestNode node = new TestNode(directory)) {
+      node.createTeam("north", "nurse", "p2", "text");
+      node.callAsAdmin("PUT /v1/admin/patients/p1/teams", "{'teams':['north']}");
+      holdWrite(node, "k1");
+      node.callAsAdmin("POST /v1/admin/patients/p1/held/k1/discard", "");
+      Call fill =
+          new Call(
+              "POST /v1/admin/import",
+              "{'patient':'p1','teams':['north'],'records':[{'record':'chart','fields':{'a':1}}]}");
+      Call purge = new Call("POST /v1/admin/purges", "{'scope':'write','patient':'p1','key':'k1'}");
+      List<String> firstResults = List.of(sendCall(node, fill), sendCall(node, purge));
+      assertThat(firstResults).allMatch(result -> result.contains("\"changed\":true"));
+
+      node.callAsAdmin("POST /v1/admin/purges", "{'scope':'patient','patient':'p1'}");
+
+      assertThat(List.of(sendCall(node, fill), sendCall(node, purge))).isEqualTo(firstResults);
+    }
+  }
+
   private static Call prepareCall(TestNode node, Endpoint endpoint) throws Exception {
     String path = endpoint.path();
     String key = "k" + Integer.toHexString(path.hashCode());

@@ -114,7 +114,7 @@ public final class WriteChecker {
         : result.status() != MutationResult.Status.RETRY) {
       violations.require(
           access.matchesPurgedRecords(
-              query.patient(), query.records(), status.purgedRecords(), requestTime),
+              query.patient(), query.streamRecords().toList(), status.purgedRecords(), requestTime),
           "I6: a response does not name the purged records",
           query,
           status);

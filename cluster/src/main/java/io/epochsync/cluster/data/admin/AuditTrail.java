@@ -42,7 +42,7 @@ public final class AuditTrail {
   }
 
   /** Selects the events at or after {@code start}. */
-  record Query(Position start, @Nullable Target target, int limit) {}
+  record Query(Position start, long sinceMillis, @Nullable Target target, int limit) {}
 
   record Answer(List<Item> items, boolean hasMore) {}
 
@@ -60,7 +60,13 @@ public final class AuditTrail {
             : parseSuccessor(after);
     MergedListing listing = new MergedListing(limit, view.getPartitionCount());
     return router
-        .callAllLeaders(LIST, new Query(start, filter.target(), listing.getPartitionLimit()))
+        .callAllLeaders(
+            LIST,
+            new Query(
+                start,
+                Math.max(0, filter.sinceMillis()),
+                filter.target(),
+                listing.getPartitionLimit()))
         .thenApply(
             answers -> {
               AdminService.Listing<Item> page =
@@ -96,7 +102,7 @@ public final class AuditTrail {
             partition < start.partition ? start.orderMillis + 1 : start.orderMillis,
             partition == start.partition ? start.sequence : 0,
             query.target,
-            query.limit + 1);
+            Integer.MAX_VALUE);
     return replica
         .getGroup()
         .confirmLeadership()
@@ -108,6 +114,10 @@ public final class AuditTrail {
                         .getState()
                         .getAuditLog()
                         .createSearch(localQuery)
+                        .andThen(
+                            entries ->
+                                entries.filter(
+                                    entry -> entry.event().timeMillis() >= query.sinceMillis))
                         .andThen(entries -> createAnswer(entries, partition, query.limit))));
   }
 

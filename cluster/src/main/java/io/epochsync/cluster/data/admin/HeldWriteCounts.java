@@ -72,7 +72,7 @@ public final class HeldWriteCounts {
 
   record Page(List<PatientCount> counts, @Nullable String nextPatient, boolean isMoving) {}
 
-  record Reply(Page page, List<MovingPatients.Departure> departures) {}
+  record Reply(Page page, MovingPatients.Departures departures) {}
 
   private record EntryCursor(HeldListing.Entry entry, Iterator<HeldListing.Entry> remainder) {}
 

@@ -94,9 +94,7 @@ public final class HeldWriteListing {
   record Answer(List<HeldSummary> writes, @Nullable HeldSummary end, boolean isMoving) {}
 
   record Reply(
-      Answer answer,
-      List<MovingPatients.Departure> departures,
-      List<MovingPatients.Source> sources) {
+      Answer answer, MovingPatients.Departures departures, List<MovingPatients.Source> sources) {
     boolean isAtHome() {
       return !answer.isMoving;
     }

@@ -6,6 +6,7 @@ import io.epochsync.cluster.api.ApiCalls;
 import io.epochsync.cluster.data.replica.PartitionReplica;
 import io.epochsync.cluster.data.routing.Directories;
 import io.epochsync.cluster.data.routing.PartitionCall;
+import io.epochsync.consensus.UnavailableException;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.partition.HeldListing;
@@ -45,6 +46,9 @@ final class MovingPatients {
   /** {@code ageMillis} is relative to the answer, so the nodes' clocks need not agree. */
   record Departure(String patient, long ageMillis) {}
 
+  /** The departures of the last {@code coveredMillis}. A replica keeps them only in memory. */
+  record Departures(List<Departure> items, long coveredMillis) {}
+
   /** A listed copy that the assignment with {@code epoch} has evicted. */
   record Source(String patient, long epoch) {
     /** Returns null if the copy of {@code entry} is not evicted. */
@@ -63,19 +67,21 @@ final class MovingPatients {
   }
 
   /** Must be called after the entries of the answer were read. */
-  static List<Departure> listDepartures(
-      PartitionReplica replica, Predicate<HeldListing.Entry> filter) {
+  static Departures listDepartures(PartitionReplica replica, Predicate<HeldListing.Entry> filter) {
     long nowMillis = replica.loop.getWallMillis();
-    return replica
-        .getState()
-        .getHeldListing()
-        .streamDepartures(nowMillis)
-        .filter(departure -> filter.test(departure.entry()))
-        .map(
-            departure ->
-                new Departure(
-                    departure.entry().patient(), Math.max(0, nowMillis - departure.timeMillis())))
-        .toList();
+    List<Departure> items =
+        replica
+            .getState()
+            .getHeldListing()
+            .streamDepartures(nowMillis)
+            .filter(departure -> filter.test(departure.entry()))
+            .map(
+                departure ->
+                    new Departure(
+                        departure.entry().patient(),
+                        Math.max(0, nowMillis - departure.timeMillis())))
+            .toList();
+    return new Departures(items, replica.getStateMachine().getStateAgeMillis());
   }
 
   /**
@@ -91,9 +97,13 @@ final class MovingPatients {
                     : CompletableFuture.failedFuture(failure));
   }
 
-  void addDepartures(List<Departure> departures) {
+  void addDepartures(Departures departures) {
     long elapsedMillis = loop.getMonotonicMillis() - startMillis;
-    departures.stream()
+    if (departures.coveredMillis <= elapsedMillis + ROUNDING_MILLIS) {
+      throw new UnavailableException(
+          "a replica started during the call, so the answer could lack a patient that has moved");
+    }
+    departures.items.stream()
         .filter(departure -> departure.ageMillis <= elapsedMillis + ROUNDING_MILLIS)
         .forEach(departure -> patients.add(departure.patient));
   }

@@ -23,7 +23,6 @@ import io.epochsync.core.directory.AccessOperation;
 import io.epochsync.core.directory.AccessOutcome;
 import io.epochsync.core.directory.AccessResult;
 import io.epochsync.core.directory.LegalHold;
-import io.epochsync.core.directory.PurgeFindings;
 import io.epochsync.core.directory.Target;
 import io.epochsync.core.model.Hashes;
 import io.epochsync.core.model.TeamRef;
@@ -232,7 +231,7 @@ public final class NodeAdminService implements AdminService {
   }
 
   @Override
-  public CompletableFuture<PurgeFindings> previewPurge(PurgeRequest request) {
+  public CompletableFuture<AccessResult> previewPurge(PurgeRequest request) {
     return runOnLoop(() -> purges.previewPurge(request));
   }
 

@@ -125,15 +125,21 @@ final class PatientImport {
         EventLoop.Priority.BULK_READ,
         () -> patients.stream().map(PatientImport::encode).toList(),
         encoding::complete);
-    return Futures.callAll(
-            patients.stream().flatMap(patient -> patient.teams().stream()).distinct().toList(),
-            view::resolveTeam)
-        .thenAccept(
-            found ->
-                found.stream()
-                    .flatMap(Optional::stream)
-                    .forEach(team -> teams.put(team.name(), team)))
+    return (findCachedTeams()
+            ? CompletableFuture.allOf()
+            : view.synchronize().thenRun(this::findCachedTeams))
         .thenCompose(_ -> encoding);
+  }
+
+  /** Adds the lines' teams to {@code teams}, and returns whether the cache has all of them. */
+  private boolean findCachedTeams() {
+    boolean hasAllTeams = true;
+    for (AdminService.ImportedPatient patient : patients) {
+      for (String team : patient.teams()) {
+        hasAllTeams &= teams.computeIfAbsent(team, view::findCachedTeam) != null;
+      }
+    }
+    return hasAllTeams;
   }
 
   /** Processes the lines that have no element in {@code outcomes} yet, one batch at a time. */

@@ -17,7 +17,6 @@ import io.epochsync.cluster.data.routing.PartitionCall;
 import io.epochsync.cluster.data.routing.PartitionRouter;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.core.directory.AccessOperation;
-import io.epochsync.core.directory.AccessOutcome;
 import io.epochsync.core.directory.AccessResult;
 import io.epochsync.core.directory.LegalHold;
 import io.epochsync.core.directory.PatientEntry;
@@ -72,6 +71,16 @@ public final class Purges {
       PartitionCall.createQuery(
           RpcTypes.PREVIEW_PURGE, RecordQuery.class, Preview.class, Purges::previewAtHome);
 
+  public static final PartitionCall<ResultQuery, AccessResult> PREVIEW_RESULT =
+      PartitionCall.createQuery(
+          RpcTypes.PREVIEW_PURGE_RESULT,
+          ResultQuery.class,
+          AccessResult.class,
+          (state, query) ->
+              state
+                  .getDirectory()
+                  .previewPurge(query.patient, query.purge, query.findings, query.createsPatient));
+
   private final ClusterView view;
   private final Hashes hashes;
   private final PartitionRouter router;
@@ -84,6 +93,12 @@ public final class Purges {
 
   /** {@code findings} is null if the home is moving. */
   record Preview(@Nullable PurgeFindings findings) {}
+
+  record ResultQuery(
+      String patient,
+      AccessOperation.PurgePatient purge,
+      @Nullable PurgeFindings findings,
+      boolean createsPatient) {}
 
   record Time(long millis) {}
 
@@ -124,29 +139,38 @@ public final class Purges {
     return requireDiscardedWrite(request).thenCompose(_ -> submitPurge(call, request));
   }
 
-  CompletableFuture<PurgeFindings> previewPurge(AdminService.PurgeRequest request) {
+  CompletableFuture<AccessResult> previewPurge(AdminService.PurgeRequest request) {
     String patient = request.patient();
-    List<String> records = request.records().stream().distinct().sorted().toList();
-    return readHoldStatus(patient)
+    AccessOperation.PurgePatient purge = createOperation(request);
+    boolean isClosed = view.getHistory().isClosed();
+    return (isClosed ? CompletableFuture.allOf() : requireDiscardedWrite(request))
+        .thenCompose(_ -> previewFindings(patient, purge.records()))
         .thenCompose(
-            status -> {
-              if (status.hold != null) {
-                throw createLegalHoldError(patient);
-              }
-              boolean isPurged = requireNonNull(status.patient).isPurged();
-              if (isPurged || records.isEmpty()) {
-                return completedFuture(new PurgeFindings(!isPurged, List.of()));
-              }
-              return requireDiscardedWrite(request)
-                  .thenCompose(
-                      _ ->
-                          directories.callHomeLeader(
-                              patient,
-                              PREVIEW,
-                              home -> new RecordQuery(home, patient, records),
-                              preview -> preview.findings != null))
-                  .thenApply(preview -> requireNonNull(preview.findings));
-            });
+            preview ->
+                router.callLeader(
+                    directories.getPartition(patient),
+                    PREVIEW_RESULT,
+                    new ResultQuery(patient, purge, preview.findings, isClosed)))
+        .thenApply(result -> requireAccepted(patient, result));
+  }
+
+  /** The purge of a whole patient has no findings, and a patient without a home has no records. */
+  private CompletableFuture<Preview> previewFindings(String patient, List<String> records) {
+    if (records.isEmpty()) {
+      return completedFuture(new Preview(null));
+    }
+    boolean isWrite = HeldWrite.findPurgedKey(records) != null;
+    return MovingPatients.ignoreUnknownPatient(
+            directories.callHomeLeader(
+                patient,
+                PREVIEW,
+                home -> new RecordQuery(home, patient, records),
+                preview -> preview.findings != null))
+        .thenApply(
+            previews ->
+                previews.isEmpty()
+                    ? new Preview(new PurgeFindings(isWrite, isWrite ? List.of() : records))
+                    : previews.getFirst());
   }
 
   private static Preview previewAtHome(Partition state, RecordQuery query) {
@@ -186,10 +210,17 @@ public final class Purges {
     if (key == null) {
       return CompletableFuture.allOf();
     }
-    return fetchWrite(patient, key)
+    return MovingPatients.ignoreUnknownPatient(fetchWrite(patient, key))
+        .thenCompose(
+            answers ->
+                answers.isEmpty()
+                    // For a purged patient, the directory has the result of an earlier attempt.
+                    ? readHoldStatus(patient)
+                        .thenApply(status -> requireNonNull(status.patient).isPurged())
+                    : completedFuture(answers.getFirst().wasDiscarded))
         .thenAccept(
-            answer -> {
-              if (!answer.wasDiscarded) {
+            isPermitted -> {
+              if (!isPermitted) {
                 throw new ApiException(
                     ErrorCode.CONFLICT,
                     "patient " + patient + " has no discarded write with key " + key);
@@ -220,6 +251,12 @@ public final class Purges {
 
   private CompletableFuture<AccessResult> submitPurge(
       AdminCall call, AdminService.PurgeRequest request) {
+    return directories
+        .runCall(call, Target.ofPatient(request.patient()), createOperation(request))
+        .thenApply(result -> requireAccepted(request.patient(), result));
+  }
+
+  private AccessOperation.PurgePatient createOperation(AdminService.PurgeRequest request) {
     List<String> records = request.records().stream().distinct().sorted().toList();
     String description =
         request.patient()
@@ -228,21 +265,15 @@ public final class Purges {
             + (request.reference() == null ? "" : "\n" + request.reference());
     String id =
         Purge.formatId(directories.getPartition(request.patient()), hashes.hashText(description));
-    return directories
-        .runCall(
-            call,
-            Target.ofPatient(request.patient()),
-            new AccessOperation.PurgePatient(id, records, request.reference()))
-        .thenApply(
-            result -> {
-              if (result.outcome().status() == AccessOutcome.Status.LEGAL_HOLD) {
-                throw createLegalHoldError(request.patient());
-              }
-              if (result.outcome().purge() == null) {
-                throw Directories.createUnknownPatientError(request.patient());
-              }
-              return result;
-            });
+    return new AccessOperation.PurgePatient(id, records, request.reference());
+  }
+
+  private static AccessResult requireAccepted(String patient, AccessResult result) {
+    return switch (result.outcome().status()) {
+      case LEGAL_HOLD -> throw createLegalHoldError(patient);
+      case PATIENT_UNKNOWN -> throw Directories.createUnknownPatientError(patient);
+      default -> result;
+    };
   }
 
   CompletableFuture<AdminService.PurgeStatus> getStatus(String id) {

@@ -57,6 +57,7 @@ public final class PartitionStateMachine implements ReplicatedStateMachine {
   private final StoreJobs store;
   private @Nullable Partition state;
   private CompletableFuture<?> lastOperation = completedFuture(true);
+  private long loadedAtMillis;
   private long checkpointIndex;
   private long durableIndex;
   private long checkpointingBytes;
@@ -108,6 +109,11 @@ public final class PartitionStateMachine implements ReplicatedStateMachine {
     return requireNonNull(state, "the partition is not loaded");
   }
 
+  /** Returns the time since the state was loaded from the store, at a start or from a snapshot. */
+  public long getStateAgeMillis() {
+    return loop.getMonotonicMillis() - loadedAtMillis;
+  }
+
   /** Returns whether the store is being replaced, so that the state must not be read. */
   boolean isInstalling() {
     return isInstalling;
@@ -152,6 +158,7 @@ public final class PartitionStateMachine implements ReplicatedStateMachine {
               releaseCaches();
               loaded.store.attachCaches();
               state = loaded;
+              loadedAtMillis = loop.getMonotonicMillis();
               durableIndex = loaded.getAppliedIndex();
               checkpointIndex = durableIndex;
               checkpointCost = appliedCost;

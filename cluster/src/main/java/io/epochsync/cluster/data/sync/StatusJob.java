@@ -220,7 +220,7 @@ public final class StatusJob {
                             purgedKeys.contains(write.key())
                                 ? WRITE_PURGED
                                 : WriteStatus.read(
-                                    image, keyHorizonMillis, write.key(), write.records()))
+                                    image, keyHorizonMillis, write.key(), write.streamRecords()))
                     .map(status -> status.equals(PATIENT_PURGED) ? emptied : status)
                     .toList());
   }
