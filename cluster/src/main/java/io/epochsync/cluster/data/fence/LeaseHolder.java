@@ -65,8 +65,8 @@ public final class LeaseHolder {
   }
 
   /**
-   * Returns whether the replica has applied every removal that has been acknowledged. Renews a
-   * lease that is missing or half used, so that later calls succeed.
+   * Returns whether the lease is valid. Renews a lease that is missing or half used, so that later
+   * calls succeed.
    */
   public boolean checkAndRenew() {
     long remainingMillis = lease.getRemainingMillis(loop);

@@ -137,7 +137,8 @@ public final class PartitionLeader {
     if (forwards == null) {
       return awaitMirrors(commands.commitPush(push, bulkWeight, deadline), senderPartition);
     }
-    if (replica.leases.checkAndRenew()) {
+    // A later leader's fence can end before this lease does, and then closes only the gate.
+    if (replica.leases.checkAndRenew() && replica.gate.isOpen()) {
       return completedFuture(forwards);
     }
     return replica
