@@ -6,6 +6,6 @@ Found by an independent tester (a model). One attempt before `restore open` made
 
 **Fix.** An empty push passes the same checks as any other, and gets 503.
 
-**Test.** `RestoreApiTest.clusterRefusesTabletsFromItsStartUntilItIsOpened`, and the case `writes_while_closed_are_held`.
+**Test.** `RestoreApiTest.closedClusterRefusesEmptyPush`, and the case `writes_while_closed_are_held`.
 
 **Cost.** An empty push visits the event loop (not measured).

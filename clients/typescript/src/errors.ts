@@ -31,12 +31,19 @@ export class NetworkError extends Error {
   readonly isResponseTruncated: boolean;
   /** The `Retry-After` header of a proxy's response, or 0. */
   readonly retryAfterMillis: number;
+  /** The status of a proxy's response. */
+  readonly status: number | undefined;
 
   constructor(
     message: string,
-    options: ErrorOptions & { isResponseTruncated?: boolean; retryAfterMillis?: number } = {},
+    options: ErrorOptions & {
+      isResponseTruncated?: boolean;
+      retryAfterMillis?: number;
+      status?: number;
+    } = {},
   ) {
     super(message, options);
+    this.status = options.status;
     this.retryAfterMillis = options.retryAfterMillis ?? 0;
     this.isResponseTruncated = options.isResponseTruncated ?? false;
   }
@@ -146,6 +153,17 @@ export function isRequestRefused(error: unknown): boolean {
 /** Returns whether a request failed for lack of a valid token of the store's owner. */
 export function isTokenMissing(error: unknown): boolean {
   return error instanceof TokenError || error instanceof IdentityError || isUnauthenticated(error);
+}
+
+/** Returns whether the token can be the cause of the failure of a valid request, for example by its size. */
+export function canDependOnToken(error: unknown): boolean {
+  const status =
+    error instanceof ApiError || error instanceof NetworkError ? error.status : undefined;
+  return isTokenMissing(error) || [400, 403, 413, 431, 494].includes(status ?? 0);
+}
+
+export function getRetryAfterMillis(error: unknown): number {
+  return error instanceof ApiError || error instanceof NetworkError ? error.retryAfterMillis : 0;
 }
 
 export function isUnauthenticated(error: unknown): boolean {

@@ -157,16 +157,12 @@ export class SyncClient {
 
   /** Returns the queued, held and rejected writes in the order in which they were made. */
   listWrites(): Promise<QueuedMutation[]> {
-    return this.runAsOwner('read', ({ queue, writes }) =>
-      writes.hideUnconfirmedText(queue.listUnapplied()),
-    );
+    return this.runAsOwner('read', (state) => state.listVisibleWrites());
   }
 
   /** Returns the held writes of `patient`, which its chart does not show, oldest first. */
   listHeldWrites(patient: string): Promise<QueuedMutation[]> {
-    return this.runAsOwner('read', ({ queue, writes }) =>
-      writes.hideUnconfirmedText(queue.listHeld(patient)),
-    );
+    return this.runAsOwner('read', (state) => state.listVisibleWrites(patient));
   }
 
   /** Asks the server for the oldest 1,000 held writes of all users to `patient`. */

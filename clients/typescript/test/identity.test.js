@@ -241,3 +241,23 @@ it('keeps a refusal that it could not commit after a restart, until the token of
   await (await device.open()).listWrites();
   assert.ok(await (await device.open({ getToken })).getPatient(PATIENT));
 });
+
+it("keeps refusing another user if an earlier call returns the owner's token late", async (context) => {
+  let getToken = () => createUnsignedToken(OWNER);
+  const client = await openClient(context, {}, { getToken: () => getToken() });
+  await client.sync();
+  const controller = new AbortController();
+  let resolveLateToken;
+  getToken = () => {
+    controller.abort();
+    return new Promise((resolve) => (resolveLateToken = resolve));
+  };
+  await assert.rejects(client.sync({ signal: controller.signal }));
+  getToken = () => createUnsignedToken(OTHER_USER);
+  await assert.rejects(client.sync(), { name: 'IdentityError' });
+
+  resolveLateToken(createUnsignedToken(OWNER));
+  getToken = () => Promise.reject(new Error('offline'));
+
+  await assert.rejects(client.listPatients(), { name: 'IdentityError' });
+});

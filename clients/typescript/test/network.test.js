@@ -236,3 +236,27 @@ it('shrinks pushes and pages until they get through', async (context) => {
   assert.deepEqual(await client.listWrites(), []);
   assert.ok(await client.getPatient(PATIENT));
 });
+
+it('fails a sync whose Retry-After exceeds retryTimeoutMillis', async (context) => {
+  const teams = () => new Response('', { status: 503, headers: { 'Retry-After': '3600' } });
+  const client = await openClient(context, { teams });
+  await assert.rejects(client.sync({ signal: AbortSignal.timeout(30_000) }), NetworkError);
+});
+
+it("pushes another patient's write while a large one stalls", async (context) => {
+  const push = (request) =>
+    request.body.length > 100_000 ? blockForever() : DEFAULT_HANDLERS.push(request);
+  const client = await openClient(context, { push }, { requestTimeoutMillis: 3_600_000 });
+  const newPatientTeam = FIRST_PAGE.team;
+  await client.write({
+    ...createEdit('a', 'photo', { data: 'x'.repeat(100_000) }),
+    newPatientTeam,
+  });
+  await client.write({ ...createEdit('b', 'visit', { note: 'text' }), newPatientTeam });
+  const patients = [];
+  client.addListener('result', ({ mutation }) => patients.push(mutation.patient));
+
+  client.startFollowing();
+
+  await waitUntil(() => assert.equal(patients[0], 'b'));
+});

@@ -111,7 +111,7 @@ it('shows an older copy if a later pull lacks the version of the removed one', a
 it('hides an admitted patient that a stream never delivers', async (context) => {
   const pages = [{ cursor: 'first' }, { cursor: 'heartbeat' }];
   const handlers = { status: createStatusHandler(APPLIED) };
-  const client = await openClient(context, handlers);
+  const client = await openClient(context, handlers, { requestTimeoutMillis: 3_600_000 });
   await client.sync();
   await client.write({ ...createEdit('admitted', 'chart', {}), newPatientTeam: FIRST_PAGE.team });
   const result = new Promise((resolve) => client.addListener('result', resolve));
@@ -158,3 +158,21 @@ it("follows a 421 with the platform's fetch", async (context) => {
 
   assert.ok(await client.getPatient(PATIENT));
 });
+
+for (const [status, body] of [
+  [413, '{"code":"too_large"}'],
+  [431, '<html>'],
+]) {
+  it(`gets its removals if its token is refused with ${status}`, async (context) => {
+    const handlers = {};
+    const client = await openClient(context, handlers, { retryTimeoutMillis: 1 });
+    await client.sync();
+    const refuseToken = () => new Response(body, { status });
+    const removal = encodePage({ cursor: 'removed', removedPatients: [PATIENT] });
+    Object.assign(handlers, { pull: refuseToken, tokenless: () => createPageResponse(removal) });
+
+    await assert.rejects(client.sync(), { status });
+
+    assert.equal(await client.getPatient(PATIENT), undefined);
+  });
+}

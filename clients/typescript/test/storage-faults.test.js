@@ -7,7 +7,8 @@ import { openSqliteStore } from '@epochsync/client/sqlite';
 import Database from 'better-sqlite3';
 import { openBundlePage } from './support/browser.js';
 import { createEdit, waitUntil } from './support/cluster.js';
-import { createTemporaryDirectory } from './support/files.js';
+import { createTemporaryDirectory, readFixture } from './support/files.js';
+import { createPageResponse, decodeBase64 } from './support/responses.js';
 import {
   blockForever,
   createRemovalResponse,
@@ -32,6 +33,52 @@ it('shows nothing of a transaction whose commit failed', async (context) => {
   delete store.commit;
   await client.sync();
   assert.ok(await client.getPatient(PATIENT));
+});
+
+/** Makes the next commit that changes rows fail after it has reached the disk. */
+function failAfterCommit(store) {
+  store.commit = async (batch) => {
+    await Object.getPrototypeOf(store).commit.call(store, batch);
+    if (!batch.isEmpty()) {
+      delete store.commit;
+      throw new Error('timeout');
+    }
+  };
+}
+
+it('pushes no write that has thrown, although its commit has reached the disk', async (context) => {
+  const store = await openSqliteStore(':memory:');
+  const client = await openClient(context, {}, { store });
+  await client.sync();
+  failAfterCommit(store);
+
+  await assert.rejects(client.write(createEdit(PATIENT, 'failed', {})), { name: 'StoreError' });
+  const key = await client.write(createEdit(PATIENT, 'repeated', {}));
+
+  assert.deepEqual(
+    (await client.listWrites()).map((write) => write.key),
+    [key],
+  );
+});
+
+it('reports the changes of a failed commit that has reached the disk', async (context) => {
+  const store = await openSqliteStore(':memory:');
+  const [firstPage, changePage] = readFixture('draft-after-restart.json').steps.flatMap(
+    ({ page }) => (page ? [decodeBase64(page.binary)] : []),
+  );
+  const handlers = { pull: () => createPageResponse(firstPage) };
+  const client = await openClient(context, handlers, { store });
+  await client.sync();
+  handlers.pull = () => createPageResponse(changePage);
+  failAfterCommit(store);
+  const patients = new Set();
+  client.addListener('change', (event) =>
+    event.patients.forEach((patient) => patients.add(patient)),
+  );
+
+  await assert.rejects(client.sync(), { name: 'StoreError' });
+
+  assert.deepEqual([...patients], ['p1']);
 });
 
 for (const [description, faults] of [

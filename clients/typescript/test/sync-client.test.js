@@ -3,8 +3,10 @@ import assert from 'node:assert/strict';
 import { readFileSync } from 'node:fs';
 import { join } from 'node:path';
 import { it } from 'node:test';
+import { fileURLToPath } from 'node:url';
 import { JsonText } from '@epochsync/client';
 import { openSqliteStore } from '@epochsync/client/sqlite';
+import typescript from 'typescript';
 import { WriteBatch } from '../dist/store/store.js';
 import { createEdit, waitUntil } from './support/cluster.js';
 import { createTemporaryDirectory } from './support/files.js';
@@ -22,6 +24,10 @@ function listPullMembers(pull, name) {
   return pull.mock.calls.map((call) => JSON.parse(call.arguments[0].body)[name]);
 }
 
+function createNestedText(depth) {
+  return JsonText.parse(`${'['.repeat(depth)}"\\"[{"${']'.repeat(depth)}`);
+}
+
 it('names the invalid member of an edit and queues nothing', async (context) => {
   const client = await openClient(context);
   const edit = createEdit('p1', 'chart', { pulse: 1 });
@@ -35,6 +41,8 @@ it('names the invalid member of an edit and queues nothing', async (context) => 
     [{ ...edit, operations: [{ op: 'upsert', record: 'chart' }] }, /operations\[0\].op/],
     [createEdit('p1', 'chart', { '': 1 }), /field name/],
     [createEdit('p1', 'chart', { pulse: NaN }), /NaN has no JSON representation/],
+    [createEdit('p1', 'chart', { list: createNestedText(65) }), /deeper than 64/],
+    [createEdit('p1', 'chart', { list: [createNestedText(64)] }), /deeper than 64/],
     [createEdit('p1', 'chart', { time: new Date() }), /Date\] has no JSON representation/],
     [createEdit('p1', 'chart', { note: 'x'.repeat(1 << 20) }), /expected at most 1048576/],
   ]) {
@@ -42,6 +50,18 @@ it('names the invalid member of an edit and queues nothing', async (context) => 
   }
   assert.throws(() => JsonText.parse('1,"other":2'), /not one JSON value/);
   assert.deepEqual(await client.listWrites(), []);
+  await client.write(createEdit('p1', 'chart', { list: createNestedText(64) }));
+});
+
+it('has declarations that compile without skipLibCheck', () => {
+  const file = fileURLToPath(new URL('../dist/index.d.ts', import.meta.url));
+  const { ModuleKind, ScriptTarget } = typescript;
+  const options = { module: ModuleKind.NodeNext, target: ScriptTarget.ES2022, types: [] };
+  const diagnostics = typescript.getPreEmitDiagnostics(typescript.createProgram([file], options));
+  assert.deepEqual(
+    diagnostics.map(({ messageText }) => messageText),
+    [],
+  );
 });
 
 it('refuses invalid options', async (context) => {

@@ -8,6 +8,7 @@ import type { Marker, Store } from '../store/store.js';
 import { LocalState } from './local-state.js';
 import type { LocalPolicy } from './local-state.js';
 import { addFormatVersion, checkFormatVersion } from './store-format.js';
+import { listAddedKeys } from './upload-queue.js';
 
 /** A change that reads no segment, and that has no further effect when it is repeated. */
 export type DeferrableAction = (state: LocalState) => void;
@@ -21,7 +22,7 @@ export type DeferrableAction = (state: LocalState) => void;
  * process ends before that, the store's marker makes the next one hide each team until it is pulled.
  *
  * A failed commit may have reached the disk. So after one, `state` serves only reads, and the next
- * transaction starts from the store's rows.
+ * transaction starts from the store's rows, without a write whose call has thrown.
  */
 export class LocalDatabase {
   private readonly mutex = new Semaphore(1);
@@ -261,9 +262,30 @@ export class LocalDatabase {
       const evicted = this.createState();
       this.deferredActions = [(state) => state.restoreWrites(evicted)];
       this.listeners.emit('change', { patients: evicted.listPatients(evicted.listVisibleTeams()) });
+    } else if (this.state && !hasSameRows(metadata, this.metadata)) {
+      return this.adoptFailedCommit(metadata, this.state);
     }
     this.metadata = new Map(metadata);
     return this.createState();
+  }
+
+  /** Takes the rows of a commit that has reached the disk after it was reported as failed. */
+  private adoptFailedCommit(
+    metadata: ReadonlyMap<string, string>,
+    previous: LocalState,
+  ): LocalState {
+    const failedKeys = listAddedKeys(this.metadata, metadata);
+    if (failedKeys.length > 0) {
+      this.deferredActions.unshift((state) => state.removeFailedWrites(failedKeys));
+    }
+    this.metadata = new Map(metadata);
+    const state = this.createState();
+    const patients = [previous, state].flatMap((source) => [
+      ...source.listPatients(source.listVisibleTeams()),
+      ...source.queue.listPatients(),
+    ]);
+    this.listeners.emit('change', { patients: [...new Set(patients)] });
+    return state;
   }
 
   /** Returns the state of `metadata` and the deferred actions, whose events were already emitted. */
@@ -292,6 +314,13 @@ export class LocalDatabase {
       this.listeners.emit('outdatedCopy', undefined);
     }
   }
+}
+
+function hasSameRows(
+  left: ReadonlyMap<string, string>,
+  right: ReadonlyMap<string, string>,
+): boolean {
+  return left.size === right.size && [...left].every(([key, value]) => right.get(key) === value);
 }
 
 function isClosedHandle(error: unknown): boolean {

@@ -15,6 +15,7 @@ import { RecentSaves } from './recent-saves.js';
 import { Replica } from './replica.js';
 import type { TeamReplica } from './replica.js';
 import { isStoredOnServer, UploadQueue } from './upload-queue.js';
+import type { QueuedMutation } from './upload-queue.js';
 import { WriteReplayer } from './write-replayer.js';
 import { WriteTracker } from './write-tracker.js';
 
@@ -145,6 +146,14 @@ export class LocalState {
     ).filter((patient) => !this.views.isOutdated(patient, teams));
   }
 
+  /** Returns the unapplied writes, or the held ones of `patient`, without hidden text. */
+  listVisibleWrites(patient?: string): QueuedMutation[] {
+    return this.writes.hideUnconfirmedText(
+      patient === undefined ? this.queue.listUnapplied() : this.queue.listHeld(patient),
+      this.listVisibleTeams(),
+    );
+  }
+
   readPatient(patient: string): Promise<PatientView | undefined> {
     return this.views.readPatient(patient, this.listVisibleTeams());
   }
@@ -188,6 +197,8 @@ export class LocalState {
     for (const event of page.events) {
       if (event.type === 'state' && event.last) {
         this.writes.recordState(event);
+      } else if (isTeamResync(event)) {
+        this.writes.recordTeamResync(team);
       }
     }
     if (outcome.type === 'applied' && !page.hasMore) {
@@ -237,6 +248,14 @@ export class LocalState {
     this.device.setForeignIdentity(source.device.foreignIdentity);
     this.device.recordKey(source.device.createNextKey(0));
     source.queue.listWithRetained().forEach((mutation) => this.queue.put(mutation));
+  }
+
+  /** Deletes the writes `keys`, which were stored although `write` has thrown. */
+  removeFailedWrites(keys: readonly string[]): void {
+    for (const mutation of keys.flatMap((key) => this.queue.get(key) ?? [])) {
+      this.queue.remove(mutation);
+      this.batch.erasesData = true;
+    }
   }
 
   checkCanWipe(force: boolean): void {

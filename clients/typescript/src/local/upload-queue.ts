@@ -294,6 +294,16 @@ export class UploadQueue {
   }
 }
 
+/** Returns the keys of the mutations whose rows `metadata` has and `previous` lacks. */
+export function listAddedKeys(
+  previous: ReadonlyMap<string, string>,
+  metadata: ReadonlyMap<string, string>,
+): string[] {
+  return [...metadata]
+    .filter(([row]) => row.startsWith(KEY_PREFIX) && !previous.has(row))
+    .map(([, json]) => parseMutation(json).key);
+}
+
 /** The server keeps a discarded write, but did not before writes had `after`. */
 export function isStoredOnServer({ result, after }: QueuedMutation): boolean {
   return result?.status === 'rejected'
@@ -316,8 +326,8 @@ export function isRefused({ result }: QueuedMutation): boolean {
   return result !== undefined && result.status !== 'applied';
 }
 
-export function isRetained({ retainedAtMillis, result }: QueuedMutation): boolean {
-  return retainedAtMillis !== undefined && result?.status === 'applied';
+export function isRetained(mutation: QueuedMutation): boolean {
+  return mutation.retainedAtMillis !== undefined && mutation.result?.status === 'applied';
 }
 
 function serializeMutation({ holdOnConflict, ...mutation }: QueuedMutation): string {
@@ -341,6 +351,6 @@ function parseMutation(json: string): QueuedMutation {
   return { ...stored, baseVersion, operations, holdOnConflict: !overwrites };
 }
 
-function createsUndeliveredPatient(mutation: QueuedMutation): boolean {
+export function createsUndeliveredPatient(mutation: QueuedMutation): boolean {
   return mutation.createPatient && !mutation.isCreationObsolete && !isRefused(mutation);
 }

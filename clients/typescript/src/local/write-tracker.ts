@@ -5,8 +5,8 @@ import type { Mutation, MutationResult, WriteStatus } from '../protocol/mutation
 import type { Operation } from '../protocol/operations.js';
 import type { WriteBatch } from '../store/store.js';
 import type { RecentSaves } from './recent-saves.js';
-import type { Replica } from './replica.js';
-import { isRefused, isRetained } from './upload-queue.js';
+import type { Replica, TeamReplica } from './replica.js';
+import { createsUndeliveredPatient, isRefused, isRetained } from './upload-queue.js';
 import type { QueuedMutation, UploadQueue } from './upload-queue.js';
 import type { WriteReplayer } from './write-replayer.js';
 import { decodeState, isReflectedIn } from './write-matcher.js';
@@ -78,14 +78,18 @@ export class WriteTracker {
     );
   }
 
-  /** Returns `mutations` as the application may see them. */
-  hideUnconfirmedText(mutations: readonly QueuedMutation[]): QueuedMutation[] {
-    // Release 0.1.0 kept and showed the text of a lost patient's write. A sync erases it.
-    return mutations.map((mutation) =>
-      mutation.after && this.awaitsLossConfirmation(mutation)
-        ? eraseOperations(mutation)
-        : mutation,
-    );
+  /** Returns `mutations` without the text of the held and discarded ones that have no copy in `teams`. */
+  hideUnconfirmedText(
+    mutations: readonly QueuedMutation[],
+    teams: readonly TeamReplica[] = [...this.replica.teams.values()],
+  ): QueuedMutation[] {
+    const isHidden = (mutation: QueuedMutation): boolean =>
+      isHeldOrDiscarded(mutation) &&
+      mutation.operations.length > 0 &&
+      !this.replica.findNewestCopy(mutation.patient, teams) &&
+      // Release 0.1.0 kept and showed the text of a lost patient's write. A sync erases it.
+      !!(mutation.after ?? this.replica.findNewestCopy(mutation.patient));
+    return mutations.map((mutation) => (isHidden(mutation) ? eraseOperations(mutation) : mutation));
   }
 
   /** Returns whether the store has the text of a write whose purge no pull would report. */
@@ -326,6 +330,17 @@ export class WriteTracker {
         (result?.version ?? Infinity) <= version
           ? !isReflectedIn(values, operations)
           : operations.some(({ record }) => !values.has(record)),
+      )
+      .forEach((mutation) => this.markUnchecked(mutation));
+  }
+
+  /** Requests a status call for the queued admissions to `team`, because a resync names no purge. */
+  recordTeamResync(team: string): void {
+    this.queue
+      .listAll()
+      .filter(
+        (mutation) =>
+          !mutation.result && mutation.team === team && createsUndeliveredPatient(mutation),
       )
       .forEach((mutation) => this.markUnchecked(mutation));
   }

@@ -31,7 +31,7 @@ export class JsonText {
 
   /** Serializes `value`. Throws a `TypeError` for anything that JSON cannot represent exactly. */
   static of(value: JsonInput): JsonText {
-    return value instanceof JsonText ? value : new JsonText(serializeValue(value, 0));
+    return new JsonText(serializeValue(value, 0));
   }
 
   /** @internal Wraps text that the server or `parse` has validated. */
@@ -80,8 +80,29 @@ function checkEncodable(text: string): string {
   return text;
 }
 
+function checkDepth(depth: number): void {
+  if (depth > MAX_VALUE_DEPTH) {
+    throw new TypeError(`value is nested deeper than ${MAX_VALUE_DEPTH} levels`);
+  }
+}
+
+/** Returns how deeply the arrays and objects of the valid JSON `text` are nested. */
+function measureDepth(text: string): number {
+  let [depth, maxDepth, isInString] = [0, 0, false];
+  for (const [token] of text.matchAll(/\\.|["[\]{}]/g)) {
+    if (token === '"') {
+      isInString = !isInString;
+    } else if (!isInString) {
+      depth += '[{'.includes(token) ? 1 : -1;
+      maxDepth = Math.max(maxDepth, depth);
+    }
+  }
+  return maxDepth;
+}
+
 function serializeValue(value: unknown, depth: number): string {
   if (value instanceof JsonText) {
+    checkDepth(depth + measureDepth(value.text));
     return value.text;
   }
   if (typeof value === 'bigint') {
@@ -93,9 +114,7 @@ function serializeValue(value: unknown, depth: number): string {
   if (value === null || typeof value === 'boolean' || Number.isFinite(value)) {
     return JSON.stringify(value);
   }
-  if (depth === MAX_VALUE_DEPTH) {
-    throw new TypeError(`value is nested deeper than ${MAX_VALUE_DEPTH} levels`);
-  }
+  checkDepth(depth + 1);
   if (Array.isArray(value)) {
     return `[${Array.from(value, (element) => serializeValue(element, depth + 1)).join(',')}]`;
   }

@@ -1,4 +1,4 @@
-import { ApiError, isTokenMissing, NetworkError, StoreError } from '../errors.js';
+import { ApiError, canDependOnToken, NetworkError, StoreError } from '../errors.js';
 import type { SyncProgress } from '../listeners.js';
 import type { Page } from '../protocol/events.js';
 import type { Attempt } from './attempt.js';
@@ -151,7 +151,7 @@ export async function pullTeam(
       pull.isRegistered = isErasurePending;
       return isErasurePending ? getRemovalOutcome(attempt) : 'removed';
     }
-    if (isTokenMissing(error) && requestCursor !== null) {
+    if (canDependOnToken(error) && requestCursor !== null) {
       await pullRemovals(attempt, team);
       if (await database.read(({ replica }) => !replica.teams.has(team))) {
         return 'removed';

@@ -31,14 +31,23 @@ export class PushState {
   }
 }
 
-/** Returns the `team` hints for which `pushMutations` has work. */
-export function listPushTeams(queue: UploadQueue): (string | undefined)[] {
-  const lists = listQueuedMutations(queue, queue.listPatients());
-  return [...new Set(lists.map((mutations) => mutations[0]?.team))];
+/**
+ * The patients whose pushes run in turn, selected by their first unanswered mutation. `fetch` reports
+ * no upload progress, so a large mutation has a long timeout, for which the small ones must not wait.
+ */
+export interface PushGroup {
+  readonly team: string | undefined;
+  readonly isLarge: boolean;
+}
+
+/** Returns the groups for which `pushMutations` has work. */
+export function listPushGroups(queue: UploadQueue): PushGroup[] {
+  const groups = listQueuedMutations(queue, queue.listPatients()).map(getGroup);
+  return [...new Map(groups.map((group) => [JSON.stringify(group), group])).values()];
 }
 
 /**
- * Sends one push and stores its results. A patient's mutations all go with the `team` hint of its
+ * Sends one push and stores its results. A patient's mutations all go with the group of its
  * first one, so no two requests in flight have the same patient and its mutations stay in order.
  *
  * Only a mutation's own result takes it out of the queue. A failure of the whole request makes the
@@ -46,17 +55,17 @@ export function listPushTeams(queue: UploadQueue): (string | undefined)[] {
  */
 export async function pushMutations(
   { database, transport, route }: Attempt,
-  team: string | undefined,
+  group: PushGroup,
   push: PushState,
   rules: ConflictRules,
 ): Promise<AttemptOutcome> {
   const listMutations = ({ queue }: LocalState): QueuedMutation[] => {
     const patients = queue.listPatients().filter((patient) => !push.failedPatients.has(patient));
     return listQueuedMutations(queue, [...patients, ...push.failedPatients])
-      .filter((mutations) => mutations[0]?.team === team)
+      .filter((mutations) => isInGroup(mutations, group))
       .flat();
   };
-  const token = (await database.read((state) => hasUnsentMutations(state, team)))
+  const token = (await database.read((state) => hasUnsentMutations(state, group)))
     ? await transport.probeConnection(route.selectBaseUrl())
     : undefined;
   const { mutations, history, sentKeyMillis } = await database.read((state) => {
@@ -140,15 +149,27 @@ export async function pushMutations(
   return 'incomplete';
 }
 
-function hasUnsentMutations({ queue, device }: LocalState, team: string | undefined): boolean {
+function hasUnsentMutations({ queue, device }: LocalState, group: PushGroup): boolean {
   return (
     device.history !== undefined &&
     listQueuedMutations(queue, queue.listPatients()).some(
       (mutations) =>
-        mutations[0]?.team === team &&
+        isInGroup(mutations, group) &&
         mutations.some(({ key }) => getKeyMillis(key) > device.sentKeyMillis),
     )
   );
+}
+
+/** @param mutations the unanswered mutations of one patient */
+function getGroup([first]: readonly QueuedMutation[]): PushGroup {
+  const textLength = (first?.operations ?? [])
+    .flatMap(({ set }) => [...set.values()])
+    .reduce((length, { text }) => length + text.length, 0);
+  return { team: first?.team, isLarge: textLength > INITIAL_PUSH_BYTES };
+}
+
+function isInGroup(mutations: readonly QueuedMutation[], { team, isLarge }: PushGroup): boolean {
+  return mutations[0]?.team === team && getGroup(mutations).isLarge === isLarge;
 }
 
 /** Returns the unanswered mutations, as one non-empty list for each of `patients` that has any. */

@@ -1,4 +1,4 @@
-import { ApiError, isTransient, NetworkError } from '../errors.js';
+import { ApiError, getRetryAfterMillis, isTransient, NetworkError } from '../errors.js';
 import type { Topology } from './topology.js';
 
 /** How long a stream stays at a follower after the listed leader has failed or redirected it. */
@@ -88,8 +88,7 @@ export class Route {
    */
   recordFailure(error: unknown): number {
     const replicas = error instanceof ApiError ? error.replicas : [];
-    const retryAfterMillis =
-      error instanceof ApiError || error instanceof NetworkError ? error.retryAfterMillis : 0;
+    const retryAfterMillis = getRetryAfterMillis(error);
     if (replicas.length > 0) {
       this.replicas = replicas;
     }

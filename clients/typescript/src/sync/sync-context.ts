@@ -8,6 +8,12 @@ import { createStatusSizeLimit } from './status-check.js';
 import { TokenSource } from './token-source.js';
 import { Topology } from './topology.js';
 
+interface TeamState {
+  readonly pull: PullState;
+  readonly push: PushState;
+  readonly largePush: PushState;
+}
+
 /** What the sessions of one client share, so that none repeats the failures of the previous one. */
 export class SyncContext {
   readonly tokens: TokenSource;
@@ -17,7 +23,7 @@ export class SyncContext {
   isConnected = false;
   /** Whether `fetch` streams. Each response corrects it, because an application can replace `fetch`. */
   hasStreamingFetch = hasBodyStream(Response.prototype);
-  private readonly teamStates = new Map<string | undefined, { pull: PullState; push: PushState }>();
+  private readonly teamStates = new Map<string | undefined, TeamState>();
 
   constructor(
     readonly config: ClientConfig,
@@ -46,10 +52,11 @@ export class SyncContext {
     );
   }
 
-  getTeamState(team: string | undefined): { pull: PullState; push: PushState } {
+  getTeamState(team: string | undefined): TeamState {
     const state = this.teamStates.get(team) ?? {
       pull: new PullState(this.config.maxPageBytes),
       push: new PushState(),
+      largePush: new PushState(),
     };
     this.teamStates.set(team, state);
     return state;

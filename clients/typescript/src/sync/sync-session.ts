@@ -1,9 +1,9 @@
-import { isTokenMissing } from '../errors.js';
+import { canDependOnToken, isTokenMissing } from '../errors.js';
 import { isRemoval } from '../protocol/events.js';
 import { Semaphore } from '../semaphore.js';
 import { proveOwner } from './cursor-authentication.js';
 import { PullScheduler } from './pull-scheduler.js';
-import { listPushTeams, pushMutations } from './pusher.js';
+import { listPushGroups, pushMutations } from './pusher.js';
 import { StatusCheck } from './status-check.js';
 import type { SyncContext } from './sync-context.js';
 import { TaskRunner } from './task-runner.js';
@@ -12,7 +12,7 @@ const MAX_PUSH_COUNT = 4;
 
 /**
  * One run of `sync` or one period of following. It has a task for the team list, one for the status
- * of stored writes, one that pulls each team, and one that pushes each team's mutations, so an
+ * of stored writes, one that pulls each team, and one for each `PushGroup`, so an
  * unavailable partition stops no other.
  */
 export class SyncSession {
@@ -68,7 +68,7 @@ export class SyncSession {
         route.recordProgress();
         this.isTokenMissing = false;
       } catch (error) {
-        this.isTokenMissing ||= isTokenMissing(error);
+        this.isTokenMissing ||= canDependOnToken(error);
         throw error;
       } finally {
         // The list names the leaders, but removals get through without it, even after a 401.
@@ -129,23 +129,29 @@ export class SyncSession {
   }
 
   private async startPushes(): Promise<void> {
-    for (const team of await this.context.database.read(({ queue }) => listPushTeams(queue))) {
+    for (const group of await this.context.database.read(({ queue }) => listPushGroups(queue))) {
+      const { team, isLarge } = group;
+      const { push, largePush } = this.context.getTeamState(team);
       this.needsFinalPull = true;
-      this.runner.startTask(`push/${team ?? ''}`, team, async (attempt) => {
-        const outcome = await this.pushConnections.runWithPermit(() =>
-          pushMutations(
-            attempt,
-            team,
-            this.context.getTeamState(team).push,
-            this.context.config.conflictRules,
-          ),
-        );
-        // A patient's remaining mutations can have another team, whose task has already ended.
-        if (outcome === 'finished') {
-          await this.startPushes();
-        }
-        return outcome;
-      });
+      this.runner.startTask(
+        `push/${isLarge ? 'large' : 'small'}/${team ?? ''}`,
+        team,
+        async (attempt) => {
+          const outcome = await this.pushConnections.runWithPermit(() =>
+            pushMutations(
+              attempt,
+              group,
+              isLarge ? largePush : push,
+              this.context.config.conflictRules,
+            ),
+          );
+          // A patient's remaining mutations can be in another group, whose task has already ended.
+          if (outcome === 'finished' || isLarge) {
+            await this.startPushes();
+          }
+          return outcome;
+        },
+      );
     }
   }
 

@@ -1,5 +1,5 @@
 import { abortWithReason, throwIfAborted } from '../abort.js';
-import { ApiError, isTransient, QuotaError } from '../errors.js';
+import { ApiError, getRetryAfterMillis, isTransient, QuotaError } from '../errors.js';
 import type { Attempt, AttemptOutcome } from './attempt.js';
 import { Route } from './route.js';
 import type { SyncContext } from './sync-context.js';
@@ -106,7 +106,9 @@ export class TaskRunner {
         }
         if (
           !this.retriesForever &&
-          (!isTransient(error) || route.getMillisWithoutProgress() >= config.retryTimeoutMillis)
+          (!isTransient(error) ||
+            route.getMillisWithoutProgress() + getRetryAfterMillis(error) >=
+              config.retryTimeoutMillis)
         ) {
           this.failedTasks.set(name, error);
           if (this.affectsAllTasks(error)) {

@@ -15,6 +15,9 @@ const BLOCKED_TIMEOUT_MILLIS = 100;
  */
 export class TokenSource {
   private lastToken: string | undefined;
+  private callCount = 0;
+  /** The number of the call that has returned `lastToken`. The token of an earlier one is outdated. */
+  private lastTokenCallNumber = 0;
   private isBlocked = false;
   private refresh: Promise<unknown> | undefined;
   private readonly refreshController = new AbortController();
@@ -84,6 +87,7 @@ export class TokenSource {
       this.isBlocked && (hasTimedOut || this.lastToken !== undefined)
         ? Math.min(BLOCKED_TIMEOUT_MILLIS, tokenTimeoutMillis)
         : tokenTimeoutMillis;
+    const callNumber = ++this.callCount;
     const result = runAsPromise<unknown>(getToken).then(
       (token) => {
         if (typeof token !== 'string') {
@@ -92,7 +96,11 @@ export class TokenSource {
           );
         }
         this.isBlocked = false;
-        return (this.lastToken = token);
+        if (callNumber > this.lastTokenCallNumber) {
+          this.lastTokenCallNumber = callNumber;
+          this.lastToken = token;
+        }
+        return this.lastToken ?? token;
       },
       (cause: unknown) => {
         throw new TokenError(`getToken failed: ${String(cause)}`, { cause });

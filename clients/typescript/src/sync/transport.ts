@@ -370,6 +370,7 @@ function parseProblem(url: string, response: Response, text: string): Error {
   if (typeof code !== 'string') {
     // A proxy's 403 must not be taken for the server's, which drops a team.
     return new NetworkError(`${url} answered ${response.status} without a problem code`, {
+      status: response.status,
       retryAfterMillis,
     });
   }

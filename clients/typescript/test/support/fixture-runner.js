@@ -225,9 +225,7 @@ class FixtureRunner {
       ];
     }
     if (writes) {
-      const mutations = await this.database.read(({ queue, writes }) =>
-        writes.hideUnconfirmedText(queue.listUnapplied()),
-      );
+      const mutations = await this.database.read((state) => state.listVisibleWrites());
       yield [
         mutations.map(({ key, result, operations }) => ({
           name: this.namesByKey.get(key),

@@ -34,7 +34,10 @@ abstract class BatchLoop extends RequestLoop {
   /** Handles the results for {@link #batch}, and ends by calling {@link #finishBatch}. */
   abstract void handleResults(String baseUrl, byte[] body);
 
-  /** Handles status 400 or 413 for a request with only {@code write}. */
+  /** Handles the failure of a request with only {@code write}, before the retry delay. */
+  void handleFailedWrite(LocalWrite write) {}
+
+  /** Handles a refusal that depends on the content of a request with only {@code write}. */
   abstract void handleRefusedWrite(String baseUrl, LocalWrite write, Problem problem);
 
   /** Replaces {@link #batch} by as many of {@code sequences} as fit, and at least the first. */
@@ -87,9 +90,7 @@ abstract class BatchLoop extends RequestLoop {
     if (problem.hasCode(ErrorCode.HISTORY_CHANGED) && !Objects.equals(getHistory(), sentHistory)) {
       // The response has started the replay, whose writes the next request has first.
       route.recordSuccess();
-    } else if (batch.isEmpty()
-        || (problem.status() != ErrorCode.TOO_LARGE.getHttpStatus()
-            && problem.status() != ErrorCode.INVALID_REQUEST.getHttpStatus())) {
+    } else if (batch.isEmpty() || !problem.canDependOnContent()) {
       super.handleRefusal(baseUrl, problem);
     } else if (batch.size() > 1) {
       reduceSize();
@@ -101,5 +102,8 @@ abstract class BatchLoop extends RequestLoop {
   @Override
   final void reduceSize() {
     batchLimit.shrinkBelow(batchBytes);
+    if (batch.size() == 1) {
+      handleFailedWrite(batch.get(0));
+    }
   }
 }

@@ -14,8 +14,10 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -97,8 +99,13 @@ public record Edit(
           "the delete of record " + operation.record() + " must not set or unset fields");
     }
     operation.unset().forEach(name -> requireFieldName(operation.record(), name));
+    Set<String> names = new HashSet<>();
     for (Field field : operation.set()) {
       requireFieldName(operation.record(), field.name());
+      if (!names.add(field.name())) {
+        throw new IllegalArgumentException(
+            "field \"" + field.name() + "\" of record " + operation.record() + " is set twice");
+      }
       if (!isJsonValue(field.json())) {
         throw new IllegalArgumentException(
             "field \""

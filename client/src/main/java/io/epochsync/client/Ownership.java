@@ -75,7 +75,10 @@ final class Ownership {
                   + owner
                   + ", but the token names "
                   + (identity == null ? "no user" : identity));
-      setMismatch(problem);
+      if (identity != null) {
+        // Text that names no user, such as the empty string, is nobody's token.
+        setMismatch(problem);
+      }
       throw new SyncException("sync refused", problem);
     }
     if (identity != null) {

@@ -148,6 +148,8 @@ final class PageProcessor {
     for (Event event : page.events()) {
       if (event instanceof Event.State state && state.last()) {
         writeQueue.recordState(state);
+      } else if (event instanceof Event.Resync && UnsavedRemovals.clearsTeam(event)) {
+        writeQueue.recordTeamResync(team);
       } else if (event instanceof Event.RemoveTeam removal
           && removal.reason() == Event.RemoveReason.DEVICE_REVOKED) {
         writeQueue.eraseTextOfRevokedDevice();

@@ -189,18 +189,16 @@ final class PatientReader {
 
   /**
    * Returns {@code write} without purged data, and without its operations if the server has them
-   * too and each copy of its patient is removed.
+   * too and no copy of its patient is visible.
    */
   LocalWrite excludeHiddenData(LocalWrite write) {
     String patient = write.mutation().patient();
-    List<PatientCopy> copies = context.store.getCopies(patient);
     // Release 0.1.0 kept and showed the text of a lost patient's write. A sync erases it.
-    boolean isRemoved =
+    boolean isHidden =
         write.isHeldOrDiscarded()
-            && (write.mutation().after() != null || !copies.isEmpty())
-            && copies.stream()
-                .allMatch(copy -> context.unsavedRemovals.isCopyHidden(copy.getTeam(), patient));
-    return excludePurgedData(isRemoved ? write.withoutOperations() : write);
+            && (write.mutation().after() != null || !context.store.getCopies(patient).isEmpty())
+            && findNewestCopy(patient) == null;
+    return excludePurgedData(isHidden ? write.withoutOperations() : write);
   }
 
   /** Returns whether the view would lack a change that a removed or hidden copy has shown. */

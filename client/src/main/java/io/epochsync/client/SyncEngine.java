@@ -186,7 +186,8 @@ final class SyncEngine implements RequestLoop.Observer {
       return;
     }
     hasDirectoryFailed |= source instanceof TeamDirectory;
-    isTokenMissing |= problem.isTokenMissing();
+    isTokenMissing |=
+        problem.isTokenMissing() || (source instanceof TeamDirectory && !problem.isTransient());
     for (Sync sync : syncs) {
       sync.lastProblem = problem;
       if (isPermanent) {

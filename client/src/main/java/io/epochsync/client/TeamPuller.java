@@ -252,7 +252,9 @@ final class TeamPuller extends RequestLoop {
   void handleRefusal(String baseUrl, Problem problem) {
     if (answeredCursor == null && problem.hasCode(ErrorCode.FORBIDDEN)) {
       handleDenial();
-    } else if (problem.hasCode(ErrorCode.UNAUTHENTICATED)) {
+    } else if (problem.hasCode(ErrorCode.UNAUTHENTICATED)
+        || (!isTokenless && !problem.isTransient())) {
+      // The token can be the cause of any refusal, for example by its size.
       handleMissingToken(baseUrl, problem);
     } else {
       super.handleRefusal(baseUrl, problem);

@@ -20,9 +20,9 @@ import org.jspecify.annotations.Nullable;
  * unanswered writes of its patients, so the server sees a patient's writes in order however often a
  * push is repeated.
  *
- * <p>A write that gets {@code retry}, or whose request is refused, stays queued. Its patient is
- * deferred until the other writes that were queued by then have been pushed. A patient whose write
- * exceeds a quota waits for all other writes, and a new one ends the retry delay.
+ * <p>A write that gets {@code retry}, or whose request fails, stays queued. Its patient is deferred
+ * until the other writes that were queued by then have been pushed. A patient whose write exceeds a
+ * quota waits for all other writes, and a new one ends the retry delay.
  */
 final class TeamUploader extends BatchLoop {
   private final WriteQueue writeQueue;
@@ -141,6 +141,11 @@ final class TeamUploader extends BatchLoop {
     if (overQuotaCount < batch.size()) {
       finishBatch(baseUrl, retryCount);
     }
+  }
+
+  @Override
+  void handleFailedWrite(LocalWrite write) {
+    deferPatient(write);
   }
 
   @Override

@@ -22,6 +22,11 @@ final class TokenSource {
   private @Nullable CompletableFuture<String> call;
   private long callDeadlineMillis;
   private boolean isSupplierBlocked;
+  private long callCount;
+
+  /** The number of the latest call that has returned. The token of an earlier one is outdated. */
+  private long returnedCallNumber;
+
   private @Nullable String lastToken;
   private volatile @Nullable Problem lastProblem;
 
@@ -82,11 +87,12 @@ final class TokenSource {
     CompletableFuture<String> newCall = new CompletableFuture<>();
     call = newCall;
     callDeadlineMillis = context.getMonotonicMillis() + TIMEOUT_MILLIS;
-    context.runtime.scheduler().runBlockingTask(() -> callSupplier(newCall));
+    long callNumber = ++callCount;
+    context.runtime.scheduler().runBlockingTask(() -> callSupplier(callNumber, newCall));
     return newCall;
   }
 
-  private void callSupplier(CompletableFuture<String> result) {
+  private void callSupplier(long callNumber, CompletableFuture<String> result) {
     try {
       String token = context.config.tokenSupplier().get();
       Identity identity = context.config.decodeIdentity(token);
@@ -94,6 +100,10 @@ final class TokenSource {
         if (context.isClosed || context.tokenSource != this) {
           throw new SyncException("the client was closed or its store was wiped", null);
         }
+        if (callNumber < returnedCallNumber) {
+          throw new TimeoutException("a later call of tokenSupplier has returned first");
+        }
+        returnedCallNumber = callNumber;
         // It stays null if the token is refused.
         lastToken = null;
         context.ownership.requireOwner(identity);
@@ -101,7 +111,8 @@ final class TokenSource {
         lastProblem = null;
       }
       result.complete(token);
-    } catch (RuntimeException e) {
+    } catch (Exception e) {
+      // A supplier in another JVM language can throw a checked exception.
       result.completeExceptionally(e);
     }
   }

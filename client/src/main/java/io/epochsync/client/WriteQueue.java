@@ -304,6 +304,19 @@ final class WriteQueue {
     isStatusRequested |= uncheckedWrites.recordState(state);
   }
 
+  /**
+   * Requests a status call for the queued admissions to {@code team}, because a resync names no
+   * purge.
+   */
+  void recordTeamResync(String team) {
+    for (LocalWrite write : store.getWrites().listWrites()) {
+      if (write.isQueued() && team.equals(write.getAdmissionTeam())) {
+        uncheckedWrites.markUnchecked(write);
+        isStatusRequested = true;
+      }
+    }
+  }
+
   /** Returns whether a write has text whose purge no pull would report. */
   boolean hasUncheckedText() {
     return !store.getWrites().listUncheckedWrites().isEmpty()

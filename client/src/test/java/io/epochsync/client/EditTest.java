@@ -40,6 +40,12 @@ final class EditTest {
   }
 
   @Test
+  void refusesFieldThatIsSetTwice() {
+    Operation operation = Operation.create("chart", Field.of("pulse", "1"), Field.of("pulse", "2"));
+    assertThatThrownBy(() -> Edit.of("p1", operation)).hasMessageContaining("is set twice");
+  }
+
+  @Test
   void refusesInputPastLimits() {
     Edit.of(
         "p1",

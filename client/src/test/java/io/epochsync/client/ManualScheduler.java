@@ -19,6 +19,9 @@ final class ManualScheduler implements Scheduler {
   /** If set, a blocking task never returns, and its timeout passes at once. */
   boolean blocksTasks;
 
+  /** The latest task that was blocked, which a test can run late. */
+  Runnable blockedTask;
+
   @Override
   public long getWallClockMillis() {
     return nowMillis + wallClockOffsetMillis;
@@ -39,6 +42,7 @@ final class ManualScheduler implements Scheduler {
   @Override
   public void runBlockingTask(Runnable task) {
     if (blocksTasks) {
+      blockedTask = task;
       nowMillis += TokenSource.TIMEOUT_MILLIS;
     } else {
       task.run();

@@ -45,6 +45,22 @@ final class RequestFailureTest extends ScriptedClientTest {
     assertThat(transport.getOpen(PUSH).getBody()).contains(refusedKey);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 403, 500, 502})
+  void writeThatAlwaysFailsBlocksOnlyItsOwnPatient(int status) {
+    writeNote("p1", 100_000);
+    String otherKey =
+        client.write(Edit.of("p2", Operation.create("chart")).createPatientIn("north"));
+    startFollowing();
+    if (status == 0) {
+      transport.getOpen(PUSH).resetConnection();
+    } else {
+      transport.getOpen(PUSH).respond(status, "<html>");
+    }
+    measureDelayMillis(PUSH);
+    assertThat(transport.getOpen(PUSH).getBody()).contains(otherKey);
+  }
+
   @Test
   void writeWithStatusRetryBlocksOnlyItsOwnPatient() {
     String retriedKey = writeNote("p1", 100_000);

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochsync.client.store.Storage;
 import io.epochsync.client.wire.Problem;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -52,6 +53,59 @@ final class TokenTest extends ScriptedClientTest {
     assertThat(transport.getOpen(PULL).getBody()).contains(OWNER_MEMBERS);
     transport.getOpen(PULL).respond(REMOVAL);
     assertThat(storage.load().copies()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {403, 413, 431})
+  void getsRemovalsAfterAnyRefusalOfItsToken(int status) {
+    startFollowing();
+    transport.getOpen(PULL).fetchToken();
+    transport.getOpen(PULL).respond(status, "");
+    assertThat(transport.getOpen(PULL).getBody()).contains(OWNER_MEMBERS);
+  }
+
+  @Test
+  void lateTokenOfEarlierCallDoesNotEndRefusal() {
+    String ownerToken = token;
+    startFollowing();
+    transport.getOpen(PULL).fetchToken();
+    scheduler.blocksTasks = true;
+    transport.getOpen(PULL).fetchToken();
+    scheduler.blocksTasks = false;
+    token = createToken("nurse-2", "tablet-1");
+    transport.getOpen(PULL).fetchToken();
+
+    token = ownerToken;
+    scheduler.blockedTask.run();
+
+    assertThatThrownBy(this::getPulse).hasMessageContaining("access refused");
+  }
+
+  @Test
+  void emptyTokenRefusesNoRead() {
+    startFollowing();
+    transport.getOpen(PULL).fetchToken();
+    token = "";
+    assertThat(transport.getOpen(PULL).fetchToken()).isNull();
+    assertThat(getPulse()).isEqualTo("60");
+  }
+
+  @Test
+  void usesLastTokenIfSupplierThrowsCheckedException() {
+    client.close();
+    config =
+        ClientConfig.of(
+            List.of("seed"), () -> token != null ? token : throwUndeclared(new IOException()));
+    openClient();
+    startFollowing();
+    String expectedToken = transport.getOpen(PULL).fetchToken();
+    token = null;
+    assertThat(transport.getOpen(PULL).fetchToken()).isNotNull().isEqualTo(expectedToken);
+  }
+
+  @SuppressWarnings("unchecked")
+  private static <T extends Exception> String throwUndeclared(Exception exception) throws T {
+    throw (T) exception;
   }
 
   @Test

@@ -41,9 +41,21 @@ public record Problem(
     return status == NO_RESPONSE && !code.isEmpty();
   }
 
-  /** Returns whether the link, a proxy or the storage failed, any of which may take less data. */
+  /**
+   * Returns whether the link, a proxy, the node or the storage failed, any of which may take less
+   * data.
+   */
   public boolean canDependOnSize() {
-    return code.isEmpty() || code.equals(STORAGE_FAILED);
+    return code.isEmpty() || code.equals(STORAGE_FAILED) || status == 500;
+  }
+
+  /**
+   * Returns whether the server or a proxy has refused a request that may pass with less content.
+   */
+  public boolean canDependOnContent() {
+    return status == ErrorCode.TOO_LARGE.getHttpStatus()
+        || status == ErrorCode.INVALID_REQUEST.getHttpStatus()
+        || (status == ErrorCode.FORBIDDEN.getHttpStatus() && code.isEmpty());
   }
 
   public boolean hasCode(ErrorCode errorCode) {

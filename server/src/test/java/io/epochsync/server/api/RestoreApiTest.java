@@ -62,7 +62,6 @@ class RestoreApiTest {
           .as(call)
           .isEqualTo(503);
     }
-    assertThat(sendAsNurse("POST /v1/push", formatPush(""), Map.of()).statusCode()).isEqualTo(503);
     assertThat(sendAsNurse("GET /v1/patients/" + patient.id + "/held", "", Map.of()).statusCode())
         .isEqualTo(503);
     for (String path :
@@ -110,6 +109,13 @@ class RestoreApiTest {
                 cursor,
                 patient.formatMutation("b", "'history':0,'baseVersion':1,'after':[],", VISIT)))
         .contains("applied");
+  }
+
+  @Test
+  void closedClusterRefusesEmptyPush() throws Exception {
+    assertThat(sendAsNurse("POST /v1/push", formatPush(""), Map.of()).statusCode()).isEqualTo(200);
+    node.callAsAdmin("POST /v1/admin/cluster/restores", "{'name':'drill'}");
+    assertThat(sendAsNurse("POST /v1/push", formatPush(""), Map.of()).statusCode()).isEqualTo(503);
   }
 
   @Test
