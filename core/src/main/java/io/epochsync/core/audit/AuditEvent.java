@@ -51,7 +51,7 @@ public record AuditEvent(
     String key = null;
     String purge = null;
     Action action =
-        switch (request.operation()) {
+        switch (request.operation().getOriginal()) {
           case AccessOperation.CreatePatient creation -> {
             teams = creation.teams();
             yield Action.PATIENT_CREATED;
@@ -79,6 +79,8 @@ public record AuditEvent(
             teams = List.of(membership.team());
             yield membership.isMember() ? Action.MEMBERSHIP_GRANTED : Action.MEMBERSHIP_REVOKED;
           }
+          case AccessOperation.RepeatAssignment _, AccessOperation.RepeatMembership _ ->
+              throw new IllegalArgumentException(request.operation() + " has no original");
           case AccessOperation.SetSuspension(boolean isSuspended) ->
               isSuspended ? Action.USER_SUSPENDED : Action.USER_RESUMED;
           case AccessOperation.SetLegalHold hold ->

@@ -8,6 +8,15 @@ import org.jspecify.annotations.Nullable;
 
 /** A change of access that a directory carries out. */
 public sealed interface AccessOperation {
+  /** Returns the operation that this one repeats after a restore, or else this one. */
+  default AccessOperation getOriginal() {
+    return switch (this) {
+      case RepeatAssignment(AssignPatient original) -> original;
+      case RepeatMembership(SetMembership original) -> original;
+      default -> this;
+    };
+  }
+
   /**
    * Creates a patient from a {@link PatientImage}, unless it exists or was purged. A patient that
    * awaits admission gets {@code teams} and keeps its content.
@@ -38,6 +47,15 @@ public sealed interface AccessOperation {
   /** Grants or revokes a user's membership. */
   record SetMembership(TeamRef team, boolean isMember, @Nullable Long sourceVersion)
       implements AccessOperation {}
+
+  /**
+   * An assignment while the cluster is closed after a restore, when the operator repeats calls that
+   * the restored state may include. See {@code DirectoryEntry.versionedTeams}.
+   */
+  record RepeatAssignment(AssignPatient original) implements AccessOperation {}
+
+  /** The same as {@link RepeatAssignment}, for a membership. */
+  record RepeatMembership(SetMembership original) implements AccessOperation {}
 
   /** Revokes one of a user's devices in all teams. */
   record RevokeDevice(String device) implements AccessOperation {}

@@ -57,25 +57,17 @@ final class AccessRules {
       case AccessOperation.RequestAdmission admission -> requestAdmission(entry, admission.team());
       case AccessOperation.ReservePatient _ ->
           patient == null ? createUnadmittedPatient(entry) : leaveUnchanged(patient);
-      case AccessOperation.AssignPatient assign -> {
-        if (patient == null) {
-          yield createPatient(entry, 1, assign.teams(), EMPTY_IMAGE, assign.sourceVersion());
-        }
-        if (isRepeat || patient.isPurged()) {
-          yield leaveUnchanged(patient);
-        }
-        boolean addsAccess = !patient.assignment().teams().containsAll(assign.teams());
-        yield isOutdated(assign.sourceVersion(), patient.sourceVersion(), addsAccess)
-            ? Progress.finish(
-                AccessOutcome.of(AccessOutcome.Status.OUTDATED, patient.assignment().epoch()))
-            : assignPatient(entry, patient, assign);
-      }
+      case AccessOperation.AssignPatient assign -> startAssignment(entry, assign, isRepeat, false);
+      case AccessOperation.RepeatAssignment repeat ->
+          startAssignment(entry, repeat.original(), isRepeat, true);
       case AccessOperation.PurgePatient purge ->
           patient == null
               ? Progress.finish(AccessOutcome.of(AccessOutcome.Status.PATIENT_UNKNOWN, 0))
               : purgePatient(entry, patient, purge, request.actor(), timeMillis);
       case AccessOperation.SetMembership membership ->
-          isRepeat ? leaveUserUnchanged() : setMembership(entry, membership);
+          isRepeat ? leaveUserUnchanged() : setMembership(entry, membership, false);
+      case AccessOperation.RepeatMembership repeat ->
+          isRepeat ? leaveUserUnchanged() : setMembership(entry, repeat.original(), true);
       case AccessOperation.RevokeDevice revocation -> revokeDevice(entry, revocation.device());
       case AccessOperation.RevokeSharedDevice _ -> revokeSharedDevice(entry.target.id());
       case AccessOperation.SetSuspension(boolean isSuspended) ->
@@ -95,6 +87,40 @@ final class AccessRules {
             AccessOutcome.of(AccessOutcome.Status.CHANGED, patient.assignment().epoch()));
       }
     };
+  }
+
+  private Progress startAssignment(
+      DirectoryEntry entry,
+      AccessOperation.AssignPatient assign,
+      boolean isRepeat,
+      boolean followsRestore) {
+    PatientEntry patient = entry.patient;
+    if (patient == null) {
+      return createPatient(entry, 1, assign.teams(), EMPTY_IMAGE, assign.sourceVersion());
+    }
+    if (isRepeat || patient.isPurged()) {
+      return leaveUnchanged(patient);
+    }
+    List<TeamRef> teams = patient.assignment().teams();
+    List<TeamRef> versionedTeams = retainVersionedTeams(entry, teams, followsRestore);
+    boolean addsAccess =
+        !teams.containsAll(assign.teams()) && !versionedTeams.containsAll(assign.teams());
+    if (isOutdated(assign.sourceVersion(), patient.sourceVersion(), addsAccess)) {
+      return Progress.finish(
+          AccessOutcome.of(AccessOutcome.Status.OUTDATED, patient.assignment().epoch()));
+    }
+    if (assign.sourceVersion() != null) {
+      entry.versionedTeams = null;
+    }
+    return assignPatient(entry, patient, assign);
+  }
+
+  /** Returns the teams that a call with the stored source version may add. */
+  private static List<TeamRef> retainVersionedTeams(
+      DirectoryEntry entry, List<TeamRef> teams, boolean followsRestore) {
+    entry.versionedTeams =
+        followsRestore ? Objects.requireNonNullElse(entry.versionedTeams, teams) : null;
+    return Objects.requireNonNullElse(entry.versionedTeams, teams);
   }
 
   private Progress requestAdmission(DirectoryEntry entry, TeamRef team) {
@@ -257,15 +283,18 @@ final class AccessRules {
         Lists.union(assignment.teams(), exporters));
   }
 
-  private Progress setMembership(DirectoryEntry entry, AccessOperation.SetMembership membership) {
+  private Progress setMembership(
+      DirectoryEntry entry, AccessOperation.SetMembership membership, boolean followsRestore) {
     UserEntry user = entry.user;
     TeamRef team = membership.team();
     List<TeamRef> teams = Objects.requireNonNullElse(entry.suspendedTeams, user.teams());
+    List<TeamRef> versionedTeams = retainVersionedTeams(entry, teams, followsRestore);
     List<UserEntry.SourceVersion> versions = user.sourceVersions();
     if (membership.sourceVersion() != null) {
       List<UserEntry.SourceVersion> stored =
           versions.stream().filter(version -> version.team().equals(team.name())).toList();
-      boolean addsAccess = membership.isMember() && !teams.contains(team);
+      boolean addsAccess =
+          membership.isMember() && !teams.contains(team) && !versionedTeams.contains(team);
       if (!stored.isEmpty()
           && isOutdated(membership.sourceVersion(), stored.getFirst().value(), addsAccess)) {
         return Progress.finish(AccessOutcome.of(AccessOutcome.Status.OUTDATED, 0));
@@ -274,6 +303,10 @@ final class AccessRules {
           Lists.append(
               Lists.subtract(versions, stored),
               new UserEntry.SourceVersion(team.name(), membership.sourceVersion()));
+      if (followsRestore) {
+        List<TeamRef> otherTeams = Lists.subtract(versionedTeams, List.of(team));
+        entry.versionedTeams = membership.isMember() ? Lists.append(otherTeams, team) : otherTeams;
+      }
     }
     entry.user = user.withSourceVersions(versions);
     if (teams.contains(team) == membership.isMember()) {

@@ -34,6 +34,12 @@ final class DirectoryEntry extends PagedValue<DirectoryEntry.Row> {
 
   @Nullable LegalHold legalHold;
 
+  /**
+   * While calls are repeated after a restore: the teams without the effect of the repeats that have
+   * no source version. A repeat with the stored source version may add these again.
+   */
+  @Nullable List<TeamRef> versionedTeams;
+
   record Row(
       Target target,
       @Nullable PatientEntry patient,
@@ -45,7 +51,8 @@ final class DirectoryEntry extends PagedValue<DirectoryEntry.Row> {
       @Nullable List<CallLedger.Operation> operations,
       @Nullable List<String> lastTeams,
       @Nullable List<TeamRef> suspendedTeams,
-      @Nullable LegalHold legalHold) {}
+      @Nullable LegalHold legalHold,
+      @Nullable List<TeamRef> versionedTeams) {}
 
   DirectoryEntry(Target target) {
     this.target = target;
@@ -61,13 +68,14 @@ final class DirectoryEntry extends PagedValue<DirectoryEntry.Row> {
     lastTeams = row.lastTeams;
     suspendedTeams = row.suspendedTeams;
     legalHold = row.legalHold;
+    versionedTeams = row.versionedTeams;
     operations = row.operations == null ? List.of() : List.copyOf(row.operations);
     recentRequestIds = List.copyOf(row.recentRequestIds);
   }
 
   /** Returns the {@link AccessResult#teams} of {@code operation}, which has finished. */
   List<TeamRef> listTeams(AccessOperation operation) {
-    if (operation instanceof AccessOperation.SetMembership membership) {
+    if (operation.getOriginal() instanceof AccessOperation.SetMembership membership) {
       return user.teams().contains(membership.team()) ? List.of(membership.team()) : List.of();
     }
     if (operation instanceof AccessOperation.SetSuspension) {
@@ -106,7 +114,8 @@ final class DirectoryEntry extends PagedValue<DirectoryEntry.Row> {
         operations,
         lastTeams,
         suspendedTeams,
-        legalHold);
+        legalHold,
+        versionedTeams);
   }
 
   @Override
@@ -115,6 +124,7 @@ final class DirectoryEntry extends PagedValue<DirectoryEntry.Row> {
         user.teams().size()
             + user.formerTeams().size()
             + (suspendedTeams == null ? 0 : suspendedTeams.size())
+            + (versionedTeams == null ? 0 : versionedTeams.size())
             + (patient == null ? 0 : patient.formerTeams().size());
     return 180
         + target.id().length()

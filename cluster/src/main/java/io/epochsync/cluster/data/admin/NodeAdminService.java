@@ -31,6 +31,7 @@ import io.epochsync.protocol.ErrorCode;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -120,7 +121,9 @@ public final class NodeAdminService implements AdminService {
                         directories.runCall(
                             call,
                             Target.ofUser(user),
-                            new AccessOperation.SetMembership(found, isMember, sourceVersion))));
+                            markRepeat(
+                                new AccessOperation.SetMembership(found, isMember, sourceVersion),
+                                AccessOperation.RepeatMembership::new))));
   }
 
   @Override
@@ -193,8 +196,9 @@ public final class NodeAdminService implements AdminService {
     AccessOperation change = new AccessOperation.SetLegalHold(isActive, reference);
     return runOnLoop(
         () ->
-            directories
-                .runCall(call, Target.ofPatient(patient), change)
+            purges
+                .reservePatientIfClosed(call, patient)
+                .thenCompose(_ -> directories.runCall(call, Target.ofPatient(patient), change))
                 .thenApply(result -> requirePatient(patient, result)));
   }
 
@@ -214,7 +218,9 @@ public final class NodeAdminService implements AdminService {
                         directories.runCall(
                             call,
                             Target.ofPatient(patient),
-                            new AccessOperation.AssignPatient(found, sourceVersion)))
+                            markRepeat(
+                                new AccessOperation.AssignPatient(found, sourceVersion),
+                                AccessOperation.RepeatAssignment::new)))
                 .thenApply(result -> requirePatient(patient, result)));
   }
 
@@ -278,6 +284,12 @@ public final class NodeAdminService implements AdminService {
 
   private <T> CompletableFuture<T> runOnLoop(Supplier<CompletableFuture<T>> call) {
     return ApiCalls.runOnLoop(loop, call);
+  }
+
+  /** While the cluster is closed, the operator repeats the calls that a restore may have lost. */
+  private <T extends AccessOperation> AccessOperation markRepeat(
+      T operation, Function<T, AccessOperation> repeatFactory) {
+    return view.getHistory().isClosed() ? repeatFactory.apply(operation) : operation;
   }
 
   private PatientImport createImport(AdminCall call, List<ImportedPatient> patients) {

@@ -127,16 +127,20 @@ public final class Purges {
   }
 
   CompletableFuture<AccessResult> purge(AdminCall call, AdminService.PurgeRequest request) {
-    if (view.getHistory().isClosed()) {
-      // The restore can have lost the patient or the discard, which a tablet would then replay.
-      return directories
-          .runOperation(
-              Target.ofPatient(request.patient()),
-              call.actor(),
-              new AccessOperation.ReservePatient())
-          .thenCompose(_ -> submitPurge(call, request));
-    }
-    return requireDiscardedWrite(request).thenCompose(_ -> submitPurge(call, request));
+    // A restore can have lost the discard, and a tablet would then replay the write.
+    CompletableFuture<?> preparation =
+        view.getHistory().isClosed()
+            ? reservePatientIfClosed(call, request.patient())
+            : requireDiscardedWrite(request);
+    return preparation.thenCompose(_ -> submitPurge(call, request));
+  }
+
+  /** A restore can have lost {@code patient}, whose admission a tablet would then replay. */
+  CompletableFuture<?> reservePatientIfClosed(AdminCall call, String patient) {
+    return view.getHistory().isClosed()
+        ? directories.runOperation(
+            Target.ofPatient(patient), call.actor(), new AccessOperation.ReservePatient())
+        : CompletableFuture.allOf();
   }
 
   CompletableFuture<AccessResult> previewPurge(AdminService.PurgeRequest request) {

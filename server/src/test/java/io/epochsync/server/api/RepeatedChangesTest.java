@@ -1,0 +1,114 @@
+package io.epochsync.server.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The calls that an operator repeats while the cluster is closed after a restore. */
+class RepeatedChangesTest {
+  private static final String TEAMS = "PUT /v1/admin/patients/p1/teams";
+  private static final String MEMBER = " /v1/admin/teams/north/members/nurse";
+
+  private final TestNode node;
+
+  private record Call(String methodAndPath, String body) {}
+
+  RepeatedChangesTest(@TempDir Path directory) throws Exception {
+    node = new TestNode(directory);
+    node.callAsAdmin("PUT /v1/admin/teams/north", "");
+    node.callAsAdmin("PUT /v1/admin/teams/south", "");
+  }
+
+  @AfterEach
+  void stopNode() {
+    node.close();
+  }
+
+  @Test
+  void repeatOfVersionedAndUnversionedCallsEndsInTheRestoredAccess() throws Exception {
+    Call[] calls = {
+      new Call(TEAMS, "{'teams':['south']}"),
+      new Call(TEAMS, "{'teams':['north','south'],'sourceVersion':5}"),
+      new Call(TEAMS, "{'teams':['north'],'sourceVersion':5}"),
+      new Call(TEAMS, "{'teams':['north','south'],'sourceVersion':5}"),
+      new Call("DELETE" + MEMBER, ""),
+      new Call("PUT" + MEMBER, "{'sourceVersion':5}")
+    };
+    runCalls(calls);
+    closeCluster();
+
+    runCalls(calls);
+
+    assertThat(readTeams()).isEqualTo("[\"north\"]");
+    assertThat(listMembers()).containsExactly("nurse");
+  }
+
+  @Test
+  void equalVersionUndoesNoRevocation() throws Exception {
+    Call[] calls = {
+      new Call("PUT" + MEMBER, ""),
+      new Call("DELETE" + MEMBER, "{'sourceVersion':5}"),
+      new Call("PUT" + MEMBER, "{'sourceVersion':5}")
+    };
+    Call assignment = new Call(TEAMS, "{'teams':['north'],'sourceVersion':5}");
+    runCalls(calls);
+    runCalls(assignment);
+    closeCluster();
+
+    runCalls(calls);
+    runCalls(new Call(TEAMS, "{'teams':['south']}"));
+    node.callAsAdmin("POST /v1/admin/cluster/open", "");
+    runCalls(assignment);
+
+    assertThat(listMembers()).isEmpty();
+    assertThat(readTeams()).isEqualTo("[\"south\"]");
+  }
+
+  @Test
+  void legalHoldOfALostPatientBlocksItsPurgeAfterTheAdmissionIsReplayed() throws Exception {
+    runCalls(new Call("PUT" + MEMBER, ""));
+    closeCluster();
+
+    node.callAsAdmin("PUT /v1/admin/patients/p1/legal-hold", "");
+    node.callAsAdmin("POST /v1/admin/cluster/open", "");
+
+    assertThat(
+            node.callSuccessfully(
+                    "POST /v1/push",
+                    "{'mutations':[{'key':'k','patient':'p1','team':'north','createPatient':true,"
+                        + "'operations':[{'op':'create','record':'intake','set':{'note':'x'}}]}]}",
+                    node.createDeviceToken("nurse", "tablet"))
+                .at("/results/0/status")
+                .asText())
+        .isEqualTo("applied");
+    assertThat(
+            node.sendRequest(
+                    "POST /v1/admin/purges",
+                    "{'scope':'patient','patient':'p1'}",
+                    node.createAdminToken("admin"))
+                .body())
+        .contains("legal_hold");
+  }
+
+  private void closeCluster() throws Exception {
+    node.callAsAdmin("POST /v1/admin/cluster/restores", "{'name':'drill'}");
+  }
+
+  private void runCalls(Call... calls) throws Exception {
+    for (Call call : calls) {
+      node.callAsAdmin(call.methodAndPath, call.body);
+    }
+  }
+
+  private String readTeams() throws Exception {
+    return node.callAsAdmin("GET /v1/admin/patients/p1", "").get("teams").toString();
+  }
+
+  private List<String> listMembers() throws Exception {
+    return node.callAsAdmin("GET /v1/admin/teams/north/members", "").findValuesAsText("user");
+  }
+}
