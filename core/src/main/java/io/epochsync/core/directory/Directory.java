@@ -5,6 +5,7 @@ import io.epochsync.core.audit.AuditLog;
 import io.epochsync.core.message.Message;
 import io.epochsync.core.message.MessageSender;
 import io.epochsync.core.model.Author;
+import io.epochsync.core.model.FeatureLevel;
 import io.epochsync.core.model.Lists;
 import io.epochsync.core.model.RecordCodec;
 import io.epochsync.core.model.TeamRef;
@@ -51,6 +52,7 @@ public final class Directory {
   private final PurgeLedger purges;
   private final CallLedger calls;
   private final AuditLog auditLog;
+  private final IntSupplier featureLevel;
 
   /** Receives events while entries are applied, on every replica. */
   public interface Listener {
@@ -99,6 +101,7 @@ public final class Directory {
     this.listener = listener;
     this.changeListener = changeListener;
     this.auditLog = auditLog;
+    this.featureLevel = featureLevel;
     purges = new PurgeLedger(store);
     calls = new CallLedger(changes);
     rules =
@@ -424,13 +427,20 @@ public final class Directory {
     AccessOutcome.Status status = outcome.status();
     if (!missingRecords.isEmpty() && missingRecords.size() == purge.records().size()) {
       status = AccessOutcome.Status.NO_SUCH_RECORDS;
-    } else if (entry.findings != null && !entry.findings.hasRemovedData()) {
+    } else if (entry.findings != null && !hasChanged(entry.findings)) {
       status = AccessOutcome.Status.UNCHANGED;
     }
     return new AccessResult(
         new AccessOutcome(status, outcome.assignmentEpoch(), purge.purge()),
         List.of(),
         missingRecords);
+  }
+
+  /** Blocking a missing ID is a change too. */
+  private boolean hasChanged(PurgeFindings findings) {
+    return findings.hasRemovedData()
+        || (!findings.missingRecords().isEmpty()
+            && featureLevel.getAsInt() >= FeatureLevel.ATOMIC_CALLS);
   }
 
   private void internAssignment(DirectoryEntry entry) {

@@ -118,6 +118,16 @@ class AdminCallTest {
     }
   }
 
+  @Test
+  void purgeOfAPurgedAndAMissingRecordIsAChange() throws Exception {
+    node.createTeam("north", "nurse", "twice", "text");
+    String purge = "{'scope':'records','patient':'twice','records':%s}";
+    sendCall("POST purges", purge.formatted("['chart']"));
+
+    assertThat(sendCall("POST purges", purge.formatted("['chart','offline']")))
+        .contains("'changed':true", "'missingRecords':['offline']");
+  }
+
   private void assertDryRun(String body) throws Exception {
     assertThat(sendCall("POST purges/dry-run", body))
         .as(body)

@@ -121,10 +121,13 @@ class RepeatedCallTest {
 
   private static List<String> readState(TestNode node) throws Exception {
     List<String> state = new ArrayList<>();
-    for (String path : List.of("audit", "patients/p1", "export/patients/p0")) {
-      state.add(
-          node.sendRequest("GET /v1/admin/" + path, "", node.createAdminToken("admin")).body());
+    for (String path : List.of("audit", "patients/p1", "teams/south/late-notes")) {
+      state.add(node.callAsAdmin("GET /v1/admin/" + path, "").toString());
     }
+    // Only a running export has the patient.
+    HttpResponse<String> export =
+        node.sendRequest("GET /v1/admin/export/patients/p2", "", node.createAdminToken("admin"));
+    state.add("export status " + export.statusCode());
     return state;
   }
 }

@@ -2,7 +2,10 @@ package io.epochsync.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochsync.cluster.api.ResponseChannel;
 import io.epochsync.cluster.api.Transmission;
+import io.epochsync.protocol.ApiException;
+import io.epochsync.protocol.ErrorCode;
 import io.epochsync.protocol.Limits;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -134,11 +137,13 @@ class HttpServerTest {
 
   @Test
   void servesAClientThatAlwaysHasPipelinedRequests() throws Exception {
-    String request = client.formatHead("POST /echo", "Content-Length: 1") + "a";
-    client.sendText(request.repeat(8));
-    for (int count = 0; count < 2_000; count++) {
-      assertThat(client.readReply().body()).isEqualTo("a");
+    String request = client.formatHead("GET /gated", "Padding: " + "x".repeat(1_000));
+    client.sendText(request.repeat(4));
+    for (int count = 0; count < 100; count++) {
+      ResponseChannel channel = server.takeChannel();
       client.sendText(request);
+      channel.fail(new ApiException(ErrorCode.NOT_FOUND, "no such team"));
+      assertThat(client.readReply().getStatus()).isEqualTo(404);
     }
   }
 
