@@ -7,6 +7,8 @@
  * A replica that is down or cut off is one that takes no step.
  *
  * Bounds:   REPLICAS, MAX_TERM, MAX_ENTRIES, MAX_RESTARTS, MAX_DISK_LOSSES, LOST_NODES
+ * Mode:     with DAMAGE 1, a disk loss is a damaged replica instead, which reports a prefix of its
+ *           log, takes no other step, and can be repaired to its whole log.
  * Variants: NO_GUARD, CONFIRM_DISK, NO_BLOCKING, NO_REQUIRED_POSITION, ONE_ROUND, NO_TERM_SKIP and
  *           NO_DISCARD each remove one rule if they are 1, and must violate an assertion.
  */
@@ -28,6 +30,10 @@ typedef Replica {
   unsigned lastEntry : 3;
   bit hasVoted;
   bit knowsLostNodes;
+#if DAMAGE
+  bit isDamaged;
+  unsigned unreportedEntry : 3;
+#endif
 
   /* In memory. Sets of replicas are bit masks. */
   unsigned phase : 3;
@@ -338,6 +344,9 @@ inline sortReplicas() {
         SWAP(responders); SWAP(areAllCurrent); SWAP(roundTerm); SWAP(bestEntry);
         SWAP(hasLeaderAnswer); SWAP(highestTerm); SWAP(hasSkippedVoter); SWAP(requiredEntry);
         SWAP(highestStoredTerm); SWAP(committedAtStart); SWAP(isDeclaredLost);
+#if DAMAGE
+        SWAP(isDamaged); SWAP(unreportedEntry);
+#endif
         for (j : 0 .. REPLICAS - 1) { SWAP_BITS(replicas[j].responders) }
         for (j : 0 .. MAX_ENTRIES) { SWAP_BITS(acknowledgers[j]) }
       :: else
@@ -377,6 +386,20 @@ active proctype runGroup() {
   do
   :: atomic {
       chooseValue(self, REPLICAS - 1);
+#if DAMAGE
+      if
+      :: SELF.isDamaged ->
+        /* Its next process has either the whole log, or an empty one after a rebuild. */
+        if
+        :: SELF.lastEntry = SELF.unreportedEntry
+        :: SELF.lastEntry = 0; SELF.term = 1; SELF.hasVoted = false
+        fi;
+        SELF.isDamaged = false;
+        d_step { SELF.unreportedEntry = 0; acceptUnavoidableLoss(); startRound(SELF) }
+        goto finishStep
+      :: else
+      fi;
+#endif
       if
       :: d_step {
           (SELF.phase == FOLLOWER || SELF.phase == CANDIDATE) && SELF.term < MAX_TERM ->
@@ -407,7 +430,20 @@ active proctype runGroup() {
           fi
         }
       :: d_step { restartCount < MAX_RESTARTS -> becomeFollower(SELF); restartProcess() }
+#if DAMAGE
       :: restartCount < MAX_RESTARTS && diskLossCount < MAX_DISK_LOSSES ->
+        chooseValue(oldEntry, entryCount);
+        SELF.isDamaged = true;
+        d_step {
+          becomeFollower(SELF);
+          diskLossCount++;
+          SELF.unreportedEntry = SELF.lastEntry;
+          SELF.lastEntry = (CONTAINS(SELF.lastEntry, oldEntry) -> oldEntry : 0);
+          acceptUnavoidableLoss();
+          restartProcess()
+        }
+#endif
+      :: !DAMAGE && restartCount < MAX_RESTARTS && diskLossCount < MAX_DISK_LOSSES ->
         /* The disk goes back to any earlier term, with any log of that term or of an earlier one. */
         chooseValue(oldTerm, SELF.term);
         chooseValue(oldEntry, entryCount);

@@ -11,7 +11,8 @@ package io.epochsync.consensus;
  * @param retentionFactor the multiple of both limits up to which the log grows for members that
  *     still need its entries
  * @param snapshotInterval the number of entries between a group's snapshot manifests
- * @param minFreeDiskBytes the free space below which the node accepts no new entries
+ * @param minFreeDiskBytes the free space below which the node gets only the entries that cannot
+ *     commit without it. Below half of it and below 32 MiB, it accepts no new entries.
  * @param snapshotBytesPerSecond the rate at which the node sends snapshots, for all groups together
  * @param entryCacheBytes the size of the entries in memory above which synced ones are read from
  *     disk instead. At twice this size, proposals are refused.

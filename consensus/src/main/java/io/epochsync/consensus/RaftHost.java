@@ -20,7 +20,8 @@ public interface RaftHost {
    *
    * @param cachedBytes the size of this shard's entries in memory
    * @param syncMillis the total time from the start of each sync until the loop knew of its end
-   * @param isDiskFull whether the node refuses new entries for lack of space
+   * @param isDiskFull whether the node takes only the entries that cannot commit without it
+   * @param isDiskExhausted whether the node refuses all new entries for lack of space
    * @param isReplaying whether a replica has committed entries to apply from the log's files
    */
   record LogStatus(
@@ -29,6 +30,7 @@ public interface RaftHost {
       long syncCount,
       long syncMillis,
       boolean isDiskFull,
+      boolean isDiskExhausted,
       boolean isReplaying) {}
 
   Shard getShard();
@@ -37,10 +39,19 @@ public interface RaftHost {
 
   LogStatus getLogStatus();
 
+  /** Returns whether a write to the log has not returned for so long that no replica can serve. */
+  boolean isLogHung();
+
   /**
    * Returns the groups that have a replica in the write-ahead log, with that replica's identity.
    */
   SortedMap<Integer, Member> getStoredGroups();
+
+  /**
+   * Records that the stored replica of {@code group} cannot run until it is deleted. Its peers then
+   * no longer wait for the uncommitted end of its log.
+   */
+  void markDamaged(int group);
 
   /**
    * Creates this node's replica of a new group. Every one of {@code voters} must do so with the

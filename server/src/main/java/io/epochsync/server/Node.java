@@ -48,7 +48,9 @@ import org.slf4j.LoggerFactory;
 /** A running node: the HTTP server and the cluster node, on real threads, sockets and files. */
 public final class Node implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Node.class);
-  private static final int STOP_TIMEOUT_SECONDS = 20;
+
+  /** After the handover. A full disk blocks the last writes, which a restart does not need. */
+  private static final int CLOSE_TIMEOUT_MILLIS = 2_000;
 
   private final NodeConfig config;
   private final PrometheusMeterRegistry registry =
@@ -136,7 +138,13 @@ public final class Node implements AutoCloseable {
         new ClusterMetrics(registry, clusterNode, () -> getReadiness(clusterNode, authenticator)));
     addResource(new WarmUp(clusterNode));
     startHttpServer(clusterNode, authenticator, tls, memory, runtime.getMainLoop());
-    addResource(() -> clusterNode.stop().get(STOP_TIMEOUT_SECONDS, TimeUnit.SECONDS));
+    addResource(
+        () ->
+            clusterNode
+                .stop()
+                .get(
+                    clusterConfig.control().handoverTimeoutMillis() + CLOSE_TIMEOUT_MILLIS,
+                    TimeUnit.MILLISECONDS));
     LOGGER.info(
         "node {} serves clients at {} and peers at {}",
         config.nodeId(),
@@ -203,6 +211,9 @@ public final class Node implements AutoCloseable {
         NettyEventLoop.startAll(
             config.threads().getShardCount(), config.threads().getWorkerCount(), this::haltProcess);
     loops.forEach(this::addResource);
+    // Closing a loop waits for its jobs, and only closing the store ends one that waits for space.
+    addResource(stores);
+    addResource(() -> loops.forEach(NettyEventLoop::stop));
     OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
     schedulePeriodically(
         () -> {

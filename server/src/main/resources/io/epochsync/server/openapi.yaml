@@ -1808,13 +1808,14 @@ components:
         replicas: {type: array, items: {$ref: "#/components/schemas/Replica"}}
     Replica:
       type: object
-      required: [node, role, appliedIndex, lag, waitingFor]
+      required: [node, role, appliedIndex, lag, waitingFor, isCaughtUp]
       properties:
         node: {type: integer}
         role: {enum: [leader, follower, learner]}
         appliedIndex: {type: integer, format: int64}
         lag: {type: integer, format: int64}
         waitingFor: {type: [string, "null"]}
+        isCaughtUp: {type: boolean}
     Replacement:
       type: object
       required: [replacement]

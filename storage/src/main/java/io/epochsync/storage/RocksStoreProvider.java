@@ -1,9 +1,11 @@
 package io.epochsync.storage;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import io.epochsync.core.store.CorruptStoreException;
 import io.epochsync.core.store.Store;
 import io.epochsync.core.store.StoreProvider;
 import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -24,6 +26,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class RocksStoreProvider implements StoreProvider {
   private static final Logger logger = LoggerFactory.getLogger(RocksStoreProvider.class);
+  private static final int MAX_OPEN_FILES = 4_096;
 
   private final Database database;
   private final Map<Integer, RocksStore> stores = new HashMap<>();
@@ -33,6 +36,16 @@ public final class RocksStoreProvider implements StoreProvider {
 
   private RocksStoreProvider(Database database) {
     this.database = database;
+  }
+
+  /**
+   * Returns the most table files that are open at once: a quarter of the process's limit, up to
+   * 4,096.
+   */
+  public static int getOpenFileLimit() {
+    return ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
+        ? (int) Math.min(MAX_OPEN_FILES, system.getMaxFileDescriptorCount() / 4)
+        : MAX_OPEN_FILES;
   }
 
   /**

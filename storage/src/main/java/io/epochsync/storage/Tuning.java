@@ -37,7 +37,10 @@ final class Tuning implements AutoCloseable {
     options.setInfoLogLevel(InfoLogLevel.WARN_LEVEL).setMaxLogFileSize(MIB).setKeepLogFileNum(2);
     options.setStatsDumpPeriodSec(0).setStatsPersistPeriodSec(0);
 
-    options.setMaxBackgroundJobs(2).setMaxFileOpeningThreads(2).setMaxOpenFiles(4_096);
+    options
+        .setMaxBackgroundJobs(2)
+        .setMaxFileOpeningThreads(2)
+        .setMaxOpenFiles(RocksStoreProvider.getOpenFileLimit());
     // Steady writeback, so that an fsync of the Raft log does not wait behind a whole table file.
     options.setBytesPerSync(MIB);
     options.setRateLimiter(throttle.getLimiter());

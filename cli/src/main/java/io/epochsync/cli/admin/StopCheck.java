@@ -50,6 +50,7 @@ final class StopCheck {
                 replica ->
                     isRemaining.test(replica.path("node").asInt())
                         && !replica.hasNonNull("waitingFor")
+                        && replica.path("isCaughtUp").asBoolean()
                         && !replica.path("role").asText().equals("learner"))
             .count();
     return servingCount > replicas.size() / 2;

@@ -103,7 +103,14 @@ public record ClusterStatus(
    * @param lag how many entries it is behind the group's most advanced replica. Replicas report at
    *     different times, so a busy group shows up to one heartbeat interval of entries.
    * @param waitingFor what it waits for before it serves, or null if it serves
+   * @param isCaughtUp whether it leads, or is a voter that keeps up with the leader's log and has
+   *     the disk space to continue
    */
   public record Replica(
-      int node, ReplicaRole role, long appliedIndex, long lag, @Nullable String waitingFor) {}
+      int node,
+      ReplicaRole role,
+      long appliedIndex,
+      long lag,
+      @Nullable String waitingFor,
+      boolean isCaughtUp) {}
 }

@@ -26,6 +26,7 @@ final class HeartbeatSender {
   private static final int FAST_RETRY_COUNT = 6;
 
   private static final int WARNING_FAILURE_COUNT = 20;
+  private static final long CONTACT_TIMEOUT_MILLIS = 15_000;
 
   /** The parts of the node that a heartbeat reads and updates. */
   record Components(
@@ -41,6 +42,7 @@ final class HeartbeatSender {
   private int leaderTableChecksum = LeaderTable.EMPTY.checksum();
   private LeaderPenalty penalty = LeaderPenalty.NONE;
   private int failureCount;
+  private long contactExpiryMillis = Long.MIN_VALUE;
   private boolean isStopping;
 
   HeartbeatSender(ClusterNodeConfig config, EventLoop loop, Components node) {
@@ -51,6 +53,11 @@ final class HeartbeatSender {
 
   void start() {
     sendHeartbeat();
+  }
+
+  /** Returns whether the controller or another node has responded recently. */
+  boolean hasPeerContact() {
+    return loop.getMonotonicMillis() < contactExpiryMillis;
   }
 
   /** Sends a last heartbeat, so that the controller gives this node no more leaders. */
@@ -99,6 +106,7 @@ final class HeartbeatSender {
       LOGGER.info("Node {} has reached the controller again", config.nodeId());
     }
     failureCount = 0;
+    recordContact();
     penalty = response.penalty();
     LeaderTable table = response.leaderTable();
     if (table != null) {
@@ -106,6 +114,10 @@ final class HeartbeatSender {
     }
     node.shards().sendToAll(shard -> shard.applyHeartbeatResponse(report, response));
     scheduleHeartbeat(config.control().heartbeatMillis());
+  }
+
+  private void recordContact() {
+    contactExpiryMillis = loop.getMonotonicMillis() + CONTACT_TIMEOUT_MILLIS;
   }
 
   private void handleFailure(Throwable failure) {
@@ -118,7 +130,7 @@ final class HeartbeatSender {
     if (failureCount <= FAST_RETRY_COUNT) {
       scheduleHeartbeat(config.control().heartbeatMillis() / FAST_RETRY_COUNT);
     } else {
-      node.discovery().refreshFromPeers();
+      node.discovery().refreshFromPeers(this::recordContact);
       scheduleHeartbeat(config.control().heartbeatMillis());
     }
   }

@@ -90,13 +90,20 @@ public final class JoinedNode {
     ClusterState state = context.cache().getState();
     int localNode = context.config().nodeId();
     Shard main = Shard.createMain(runtime.loops(), sortPartitionsByRole(state, localNode));
-    return RaftHosts.open(
-            main,
-            runtime.disk(),
-            runtime.network(),
-            context.config().consensus(),
-            state.getSettings().clusterId(),
-            localNode)
+    long clusterId = state.getSettings().clusterId();
+    return context
+        .cache()
+        .getClusterIdFile()
+        .saveId(clusterId)
+        .thenCompose(
+            _ ->
+                RaftHosts.open(
+                    main,
+                    runtime.disk(),
+                    runtime.network(),
+                    context.config().consensus(),
+                    clusterId,
+                    localNode))
         .thenCompose(
             hosts ->
                 listStoredPartitions(runtime)
@@ -207,6 +214,8 @@ public final class JoinedNode {
     if (cache.getState().getNode(config.nodeId()).mode() == ClusterStatus.NodeMode.REMOVED) {
       readiness.reportWaiting(
           "node " + config.nodeId() + " was removed from the cluster; stop it, or add it again");
+    } else if (voters.voterCount() == 0 && !heartbeats.hasPeerContact()) {
+      readiness.reportWaiting("the node has no replica, and no other node responds");
     } else {
       readiness.reportVoters(voters);
     }

@@ -5,9 +5,11 @@ import io.epochsync.cluster.RpcTypes;
 import io.epochsync.consensus.PeerRpc;
 import io.epochsync.consensus.RaftHost;
 import io.epochsync.consensus.runtime.EventLoop;
+import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ErrorCode;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
@@ -28,7 +30,7 @@ final class PeerMonitor {
   private final EventLoop loop;
   private final PeerRpc rpc;
   private final ClusterView view;
-  private final Map<Integer, Watch> watches = new HashMap<>();
+  private final Map<String, Watch> watches = new HashMap<>();
 
   PeerMonitor(EventLoop loop, PeerRpc rpc, ClusterView view) {
     this.loop = loop;
@@ -38,34 +40,49 @@ final class PeerMonitor {
 
   /** See {@link io.epochsync.cluster.api.ClusterService#watchPeer}. */
   CompletableFuture<Boolean> watchPeer(String clientUrl) {
-    int node =
-        view.getNodes().stream()
-            .filter(candidate -> view.getClientUrl(candidate).equals(clientUrl))
-            .findFirst()
-            .orElseThrow(
-                () -> new ApiException(ErrorCode.NOT_FOUND, "url is the advertisedUrl of no node"));
-    Watch watch = watches.get(node);
+    if (listNodes(clientUrl).isEmpty()) {
+      throw new ApiException(ErrorCode.NOT_FOUND, "url is the advertisedUrl of no node");
+    }
+    Watch watch = watches.get(clientUrl);
     if (watch == null) {
-      watch = new Watch(node);
-      watches.put(node, watch);
+      watch = new Watch(clientUrl);
+      watches.put(clientUrl, watch);
       watch.sendProbe();
     }
     return watch.isUnreachable;
   }
 
+  /** A new node can have the URL of one that is dead or lost. */
+  private List<Integer> listNodes(String clientUrl) {
+    return view.getNodes().stream()
+        .filter(node -> view.getClientUrl(node).equals(clientUrl))
+        .toList();
+  }
+
   private final class Watch {
     final CompletableFuture<Boolean> isUnreachable = new CompletableFuture<>();
-    private final int node;
+    private final String clientUrl;
     private final long startMillis = loop.getMonotonicMillis();
     private long lastResponseMillis = startMillis;
 
-    Watch(int node) {
-      this.node = node;
+    Watch(String clientUrl) {
+      this.clientUrl = clientUrl;
     }
 
     void sendProbe() {
-      rpc.call(node, RaftHost.CONTROLLER_GROUP, RpcTypes.CHECK_RUNNING, new byte[0], SILENCE_MILLIS)
-          .whenComplete((_, failure) -> finishProbe(failure == null));
+      CompletableFuture<Boolean> hasResponded = new CompletableFuture<>();
+      Futures.callAll(
+              listNodes(clientUrl),
+              node ->
+                  rpc.call(
+                          node,
+                          RaftHost.CONTROLLER_GROUP,
+                          RpcTypes.CHECK_RUNNING,
+                          new byte[0],
+                          SILENCE_MILLIS)
+                      .thenApply(_ -> hasResponded.complete(true)))
+          .whenComplete((_, _) -> hasResponded.complete(false));
+      hasResponded.thenAccept(this::finishProbe);
     }
 
     private void finishProbe(boolean hasResponded) {
@@ -74,7 +91,7 @@ final class PeerMonitor {
         lastResponseMillis = nowMillis;
       }
       if (nowMillis - startMillis >= WATCH_MILLIS || (hasResponded && isUnreachable.isDone())) {
-        watches.remove(node);
+        watches.remove(clientUrl);
         isUnreachable.complete(false);
       } else if (nowMillis - lastResponseMillis >= SILENCE_MILLIS && !isUnreachable.isDone()) {
         // A node that is cut off itself must not send clients away from the others.

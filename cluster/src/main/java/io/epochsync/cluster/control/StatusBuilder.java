@@ -125,6 +125,7 @@ record StatusBuilder(ClusterState state, Observation observation, List<Integer> 
             .mapToLong(node -> getReport(group, node).appliedIndex())
             .max()
             .orElse(0);
+    ReplicaReport.Leadership leadership = getReport(group, leader).leadership();
     List<ClusterStatus.Replica> replicas = new ArrayList<>();
     for (Member member : placement.getHostedMembers()) {
       ReplicaReport report = getReport(group, member.node());
@@ -136,7 +137,10 @@ record StatusBuilder(ClusterState state, Observation observation, List<Integer> 
               member.node() == leader ? ReplicaRole.LEADER : role,
               report.appliedIndex(),
               highestIndex - report.appliedIndex(),
-              report.waitingFor()));
+              report.waitingFor(),
+              leadership != null
+                  && (member.node() == leader
+                      || leadership.successorNodes().contains(member.node()))));
     }
     return new ClusterStatus.Group(
         getPublicId(placement), leader, state.getTeamCount(group), replicas);

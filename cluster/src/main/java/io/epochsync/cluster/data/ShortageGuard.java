@@ -177,13 +177,13 @@ public final class ShortageGuard {
     return latest != null && latest.shortage.kind() != Shortage.Kind.MEMORY;
   }
 
-  /** A full disk takes no entries, so a refusal would save nothing. */
+  /** An exhausted disk takes no entries, so a refusal would save nothing. */
   private void announceShortage(@Nullable Shortage shortage) {
     boolean isRequired =
         shortage != null
             && shortage.kind() != Shortage.Kind.MEMORY
             && !requiringNodes.isEmpty()
-            && !host.getLogStatus().isDiskFull();
+            && !host.getLogStatus().isDiskExhausted();
     byte[] request = ANNOUNCEMENT_CODEC.encode(new Announcement(shortage, isRequired));
     requiringNodes.retainAll(view.getNodes());
     for (int node : view.getNodes()) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.epochsync.cluster.api.ClusterStatus;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class IdentityTest {
@@ -60,6 +61,21 @@ class IdentityTest {
     assertThatThrownBy(() -> checkIdentity(cluster.getNode(0), false))
         .hasMessageContaining("nodeId is 0, but the data directory belongs to node 1");
     checkIdentity(cluster.getNode(1), true);
+  }
+
+  @Test
+  void logOfAnotherClusterIsRefusedWithoutTheCacheFile() {
+    TestNode foreign = new TestCluster(2, 3, 1, 2, 3).formCluster().getNode(1);
+    foreign.killProcess();
+    foreign.getMachine().getDisk().deleteFile("cluster-view");
+    TestNode node = cluster.getNode(1);
+    node.killProcess();
+    node.restoreDisk(foreign.copyDisk());
+    CompletableFuture<Throwable> haltCause = new CompletableFuture<>();
+    node.getMachine().setHaltHandler(haltCause::complete);
+    node.startProcess(false);
+    assertThat(cluster.awaitResult(haltCause))
+        .hasMessageContaining("the data directory belongs to cluster");
   }
 
   @Test

@@ -39,6 +39,15 @@ class PeerMonitorTest {
   }
 
   @Test
+  void nodeThatHasTheUrlOfADeadOneIsLive() {
+    cluster.getNode(2).killProcess();
+    cluster.reuseMachine(cluster.getNode(2), 3).startProcess(false);
+    cluster.waitForStatus(status -> status.nodes().size() == 4);
+    cluster.runFor(5_000);
+    assertThat(cluster.awaitResult(watchPeer(0, 2))).isFalse();
+  }
+
+  @Test
   void refusesUrlOfNoNode() {
     assertThat(cluster.awaitFailure(cluster.getService().watchPeer("http://unknown")))
         .hasMessageContaining("advertisedUrl");

@@ -3,6 +3,7 @@ package io.epochsync.cluster.control;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochsync.cluster.api.AdminCall;
+import io.epochsync.cluster.api.ClusterStatus;
 import io.epochsync.consensus.runtime.EventLoop;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -75,6 +76,41 @@ class RecoveryTest {
 
     cluster.stopNode(cluster.getNode(1));
     cluster.assertWritable();
+  }
+
+  @Test
+  void spareIsReadyOnlyWhileItReachesAnotherNode() {
+    TestNode spare = cluster.startNewNode(true);
+    cluster.waitUntilSettled();
+    cluster.getNetwork().isolateMachines(List.of(spare.getMachine()));
+    cluster.runFor(20_000);
+    assertThat(spare.getWaitReason()).contains("no other node responds");
+
+    cluster.getNodes().subList(0, 2).forEach(TestNode::killProcess);
+    cluster.getNetwork().unblockLinks();
+    cluster.runFor(20_000);
+    assertThat(spare.isReady()).as("ready without a controller").isTrue();
+  }
+
+  @Test
+  void statusShowsFollowerWithFullDiskAsNotCaughtUp() {
+    cluster.getNode(2).getMachine().getDisk().limitFreeBytes(0);
+    cluster.runFor(10_000);
+    assertThat(cluster.getStatus().partitions())
+        .flatMap(ClusterStatus.Group::replicas)
+        .allSatisfy(replica -> assertThat(replica.isCaughtUp()).isEqualTo(replica.node() != 2));
+  }
+
+  @Test
+  void nodeWithHungDiskIsNeitherReadyNorSettled() {
+    TestNode node = cluster.getNode(2);
+    node.getMachine().getLoop().setJobsSuspended(EventLoop.Priority.LOG_WRITE, true);
+    cluster.runFor(15_000);
+    assertThat(node.getWaitReason()).contains("disk does not respond");
+    assertThat(cluster.getStatus().isSettled()).isFalse();
+
+    node.getMachine().getLoop().setJobsSuspended(EventLoop.Priority.LOG_WRITE, false);
+    cluster.assertFullyReplicated();
   }
 
   @Test

@@ -82,21 +82,42 @@ final class TestCluster {
     String address = getAddress(nodes.size());
     nodes.add(
         new TestNode(
-            new ClusterNodeConfig(
-                nodeId,
-                address,
-                "http://" + address,
-                zone,
-                isSpare,
-                nodeSeeds,
-                acknowledgedCounts.length,
-                replicationFactor,
-                0,
-                restoreName,
-                CONTROL,
-                CONSENSUS),
+            createConfig(nodeId, address, zone, isSpare, nodeSeeds, restoreName),
             network.addMachine(address)));
     return nodes.getLast();
+  }
+
+  private ClusterNodeConfig createConfig(
+      int nodeId,
+      String address,
+      String zone,
+      boolean isSpare,
+      List<String> nodeSeeds,
+      @Nullable String restoreName) {
+    return new ClusterNodeConfig(
+        nodeId,
+        address,
+        "http://" + address,
+        zone,
+        isSpare,
+        nodeSeeds,
+        acknowledgedCounts.length,
+        replicationFactor,
+        0,
+        restoreName,
+        CONTROL,
+        CONSENSUS);
+  }
+
+  /** Returns a node with a new {@code nodeId} on the wiped machine of {@code stopped}. */
+  TestNode reuseMachine(TestNode stopped, int nodeId) {
+    stopped.wipeDisk();
+    TestNode node =
+        new TestNode(
+            createConfig(nodeId, stopped.getConfig().peerAddress(), "zone-0", false, seeds, null),
+            stopped.getMachine());
+    nodes.set(nodes.indexOf(stopped), node);
+    return node;
   }
 
   TestNode startNewNode(boolean isSpare) {

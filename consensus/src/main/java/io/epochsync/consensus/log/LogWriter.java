@@ -33,6 +33,7 @@ import org.slf4j.LoggerFactory;
 final class LogWriter {
   private static final Logger LOGGER = LoggerFactory.getLogger(LogWriter.class);
   private static final int BATCH_BYTES = 4 << 20;
+  private static final long MAX_UNUSED_RESERVE_BYTES = 32 << 20;
   private static final long SPACE_CHECK_MILLIS = 250;
 
   /**
@@ -77,6 +78,7 @@ final class LogWriter {
   private volatile boolean isWriting;
   private volatile boolean isWriteBlocked;
   private volatile boolean isSpaceLow;
+  private volatile boolean isReserveUsed;
   private volatile boolean hasSingleVoterGroup;
 
   /** {@code logsByShard} has each shard that awaits the sync, with its groups in the batch. */
@@ -165,6 +167,10 @@ final class LogWriter {
     return isWriteBlocked || isSpaceLow;
   }
 
+  boolean isDiskExhausted() {
+    return isWriteBlocked || isReserveUsed;
+  }
+
   boolean isWriteBlocked() {
     return isWriteBlocked;
   }
@@ -175,6 +181,13 @@ final class LogWriter {
   boolean isStalledSince(long limitMillis) {
     return (isWriting && writeStartMillis < limitMillis)
         || (isDiskFull() && diskFullMillis < limitMillis);
+  }
+
+  /**
+   * Returns whether one write has run since before {@code limitMillis}, although there is space.
+   */
+  boolean isHungSince(long limitMillis) {
+    return isWriting && !isWriteBlocked && writeStartMillis < limitMillis;
   }
 
   synchronized int getLastRecoveredSegment() {
@@ -385,6 +398,7 @@ final class LogWriter {
   }
 
   private synchronized void recordFreeSpace(WriteAheadLog caller, long freeBytes) {
+    isReserveUsed = freeBytes < Math.min(MAX_UNUSED_RESERVE_BYTES, config.minFreeDiskBytes() / 2);
     setSpaceState(caller, isWriteBlocked, freeBytes < config.minFreeDiskBytes());
   }
 

@@ -127,6 +127,11 @@ public final class WriteAheadLog {
     return writer.isDiskFull();
   }
 
+  /** Returns whether a full disk has also used its reserve, and so accepts no new entry. */
+  public boolean isDiskExhausted() {
+    return writer.isDiskExhausted();
+  }
+
   /** Returns whether even small records cannot be written. */
   public boolean isWriteBlocked() {
     return writer.isWriteBlocked();
@@ -135,6 +140,11 @@ public final class WriteAheadLog {
   /** Returns whether one write has lasted, or the disk has been full, for two election timeouts. */
   public boolean isStalled() {
     return writer.isStalledSince(loop.getMonotonicMillis() - 2 * config.electionTimeoutMillis());
+  }
+
+  /** Returns whether one write has lasted for ten election timeouts, although there is space. */
+  public boolean isHung() {
+    return writer.isHungSince(loop.getMonotonicMillis() - 10 * config.electionTimeoutMillis());
   }
 
   /** Returns the last segment that can hold entries of a group that recovery has discarded. */

@@ -264,7 +264,8 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
         : Thread.currentThread().getName() + " has used the loop of " + thread.getName();
   }
 
-  private boolean stop() {
+  /** Stops the tasks of all shards without waiting. Returns false if they were stopped before. */
+  public boolean stop() {
     boolean isFirstCall = isStopped.compareAndSet(false, true);
     tasks.add(() -> {});
     ioLoop.wakeup();

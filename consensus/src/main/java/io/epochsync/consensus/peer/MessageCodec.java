@@ -148,7 +148,8 @@ final class MessageCodec {
               .writeLong(response.sequence())
               .writeLong(response.lastIndex())
               .writeLong(response.appliedIndex())
-              .writeBoolean(response.isDiskFull());
+              .writeBoolean(response.isDiskFull())
+              .writeBoolean(response.isDiskExhausted());
       case RaftMessage.VoteRequest request -> {
         writeType(output, BodyType.VOTE_REQUEST)
             .writeBoolean(request.isPreVote())
@@ -185,7 +186,11 @@ final class MessageCodec {
       case HEARTBEAT -> new RaftMessage.Heartbeat(LogPosition.read(input), input.readLong());
       case HEARTBEAT_RESPONSE ->
           new RaftMessage.HeartbeatResponse(
-              input.readLong(), input.readLong(), input.readLong(), input.readBoolean());
+              input.readLong(),
+              input.readLong(),
+              input.readLong(),
+              input.readBoolean(),
+              input.readBoolean());
       case VOTE_REQUEST ->
           new RaftMessage.VoteRequest(
               input.readBoolean(), input.readBoolean(), LogPosition.read(input));

@@ -33,7 +33,8 @@ public sealed interface RaftMessage {
    *
    * @param appliedIndex includes the entries that the follower has postponed, which are few
    */
-  record HeartbeatResponse(long sequence, long lastIndex, long appliedIndex, boolean isDiskFull)
+  record HeartbeatResponse(
+      long sequence, long lastIndex, long appliedIndex, boolean isDiskFull, boolean isDiskExhausted)
       implements RaftMessage {}
 
   /**

@@ -48,6 +48,7 @@ final class FollowerLink {
   private boolean isKeepingUp;
   private boolean hasApplyBacklog;
   private boolean isDiskFull;
+  private boolean isDiskExhausted;
   private boolean isClosed;
 
   private record Request(long lastIndex, long bytes) {}
@@ -73,6 +74,10 @@ final class FollowerLink {
 
   long getConfirmedSequence() {
     return confirmedSequence;
+  }
+
+  boolean isDiskExhausted() {
+    return isDiskExhausted;
   }
 
   boolean isDiskFull() {
@@ -187,6 +192,7 @@ final class FollowerLink {
     responseMillis = context.getActiveMillis();
     confirmedSequence = Math.max(confirmedSequence, response.sequence());
     isDiskFull = response.isDiskFull();
+    isDiskExhausted = response.isDiskExhausted();
     hasApplyBacklog = response.appliedIndex() < requiredAppliedIndex;
     if (response.lastIndex() < matchIndex) {
       discardAcknowledgements();

@@ -38,6 +38,7 @@ final class Leadership {
   private boolean isFlushScheduled;
   private boolean isCommitNoticeScheduled;
   private boolean isElectionRequested;
+  private boolean hasQuorumWithReserve = true;
   private boolean hasQuorumWithSpace = true;
   private boolean isClosed;
 
@@ -159,9 +160,8 @@ final class Leadership {
   void sendHeartbeats() {
     isHeartbeatDue = true;
     isElectionRequested = false;
-    hasQuorumWithSpace =
-        hasQuorum(link -> !link.isDiskFull() && link.isResponsive())
-            || links.stream().noneMatch(FollowerLink::isDiskFull);
+    hasQuorumWithSpace = hasQuorumWithout(FollowerLink::isDiskFull);
+    hasQuorumWithReserve = hasQuorumWithout(FollowerLink::isDiskExhausted);
     links.forEach(FollowerLink::checkProgress);
     releaseEntries();
     pending.failStartedBefore(
@@ -182,11 +182,16 @@ final class Leadership {
     pending.failStartedBefore(Long.MAX_VALUE, "this node no longer leads group " + log.getGroup());
   }
 
+  private boolean hasQuorumWithout(Predicate<FollowerLink> isExcluded) {
+    return hasQuorum(link -> !isExcluded.test(link) && link.isResponsive())
+        || links.stream().noneMatch(isExcluded);
+  }
+
   private @Nullable String findRefusal() {
     if (successor != null) {
       return "its leadership is being transferred";
     }
-    if (context.wal().isDiskFull() || !hasQuorumWithSpace) {
+    if (context.wal().isDiskExhausted() || !hasQuorumWithReserve) {
       return "the disk of a replica is full";
     }
     boolean hasCapacity =

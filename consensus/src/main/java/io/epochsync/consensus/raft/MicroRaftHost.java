@@ -22,9 +22,11 @@ import io.epochsync.consensus.peer.RaftMessage;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Failures;
 import io.epochsync.consensus.runtime.Shard;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -46,6 +48,7 @@ final class MicroRaftHost implements RaftHost {
   private final HostContext context;
   private final LogCompactor compactor;
   private final Map<Integer, Replica> replicas = new LinkedHashMap<>();
+  private final Set<Integer> damagedGroups = new HashSet<>();
   private @Nullable RaftHosts allHosts;
   private long nextHeartbeatMillis = Long.MIN_VALUE;
   private volatile long lastTickMillis;
@@ -94,7 +97,13 @@ final class MicroRaftHost implements RaftHost {
         wal.getSyncCount(),
         wal.getSyncMillis(),
         wal.isDiskFull(),
+        wal.isDiskExhausted(),
         replicas.values().stream().anyMatch(MicroRaftHost::isReplaying));
+  }
+
+  @Override
+  public boolean isLogHung() {
+    return wal.isHung();
   }
 
   private static boolean isReplaying(Replica replica) {
@@ -111,6 +120,11 @@ final class MicroRaftHost implements RaftHost {
         .filter(log -> !log.isDeleted())
         .forEach(log -> groups.put(log.getGroup(), log.getMember()));
     return groups;
+  }
+
+  @Override
+  public void markDamaged(int group) {
+    damagedGroups.add(group);
   }
 
   @Override
@@ -149,6 +163,7 @@ final class MicroRaftHost implements RaftHost {
 
   @Override
   public CompletableFuture<Void> deleteGroup(int group) {
+    damagedGroups.remove(group);
     Replica replica = replicas.remove(group);
     if (replica != null) {
       replica.close();
@@ -368,11 +383,13 @@ final class MicroRaftHost implements RaftHost {
         .sendAfterSync(
             log,
             sender,
-            ProbeRound.describeLog(
-                roundId,
-                replica == null ? inactiveStatus : replica.getProbeStatus(),
-                log,
-                getLostNodes()));
+            damagedGroups.contains(group) || (replica != null && replica.isDamaged())
+                ? ProbeRound.describeCommittedLog(roundId, inactiveStatus, log, getLostNodes())
+                : ProbeRound.describeLog(
+                    roundId,
+                    replica == null ? inactiveStatus : replica.getProbeStatus(),
+                    log,
+                    getLostNodes()));
   }
 
   private final class Dispatcher implements Messenger.Listener {

@@ -244,7 +244,11 @@ final class Participant {
             log,
             leader,
             new RaftMessage.HeartbeatResponse(
-                sequence, log.getLastIndex(), replica.getReadyIndex(), context.wal().isDiskFull()));
+                sequence,
+                log.getLastIndex(),
+                replica.getReadyIndex(),
+                context.wal().isDiskFull(),
+                context.wal().isDiskExhausted()));
   }
 
   private void followLeader(Member leader) {

@@ -1,6 +1,7 @@
 package io.epochsync.consensus.raft;
 
 import io.epochsync.consensus.Member;
+import io.epochsync.consensus.log.Configuration;
 import io.epochsync.consensus.log.GroupLog;
 import io.epochsync.consensus.log.LogPosition;
 import io.epochsync.consensus.peer.RaftMessage.ProbeResponse;
@@ -53,6 +54,25 @@ final class ProbeRound {
         log.getInitialVoters(),
         log.getConfigurationAt(log.getCommitIndex()),
         log.getConfiguration(),
+        lostNodes);
+  }
+
+  /**
+   * Describes a damaged replica as an old disk that ends at its commit index. It can never lead, so
+   * peers that waited for the rest of its log would wait for ever.
+   */
+  static ProbeResponse describeCommittedLog(
+      long roundId, ProbeStatus probeStatus, GroupLog log, List<Integer> lostNodes) {
+    long index = log.getCommitIndex();
+    Configuration configuration = log.getConfigurationAt(index);
+    return new ProbeResponse(
+        roundId,
+        probeStatus,
+        log.getPosition(index),
+        index,
+        log.getInitialVoters(),
+        configuration,
+        configuration,
         lostNodes);
   }
 

@@ -47,6 +47,7 @@ final class Replica implements RaftReplica, EntryApplier.Listener {
   private long rebuildMillis = Long.MAX_VALUE;
   private int lastLedTerm = -1;
   private boolean isLeader;
+  private boolean isDamaged;
 
   Replica(
       HostContext context,
@@ -219,6 +220,10 @@ final class Replica implements RaftReplica, EntryApplier.Listener {
     return stopReason != null;
   }
 
+  boolean isDamaged() {
+    return isDamaged;
+  }
+
   boolean isInstallingSnapshot() {
     return snapshotReceiver.isInstalling();
   }
@@ -321,6 +326,7 @@ final class Replica implements RaftReplica, EntryApplier.Listener {
   void fail(String reason, @Nullable Throwable cause) {
     if (!isStopped()) {
       LOGGER.error("The replica of group {} has stopped: {}.", log.getGroup(), reason, cause);
+      isDamaged = true;
       rebuildMillis =
           context.getActiveMillis()
               + REBUILD_DELAY_FACTOR * context.config().electionTimeoutMillis();

@@ -43,6 +43,19 @@ final class DiskFaultTest {
   }
 
   @Test
+  void followerThatIsLowOnSpaceUsesItsReserveOnlyForAMajority() {
+    follower.machine.getDisk().limitFreeBytes(2_000);
+    cluster.scheduler.runFor(3_000);
+    long index = cluster.writeEntries(1);
+    cluster.scheduler.runFor(1_000);
+    assertThat(follower.getReplica().getStatus().lastIndex()).isLessThan(index);
+
+    cluster.getNode(1).machine.killProcess();
+    cluster.scheduler.runFor(3_000);
+    assertThat(cluster.writeEntries(1)).isEqualTo(index + 1);
+  }
+
+  @Test
   void leaderWithFullDiskHandsOver() {
     leader.machine.getDisk().limitFreeBytes(0);
     cluster.waitUntil("the leader steps down", () -> !leader.getReplica().isLeader());
@@ -105,9 +118,8 @@ final class DiskFaultTest {
         .contains("its state ends at index 0");
   }
 
-  /** The restarted peers cannot tell whether they have acknowledged the last entry. */
   @Test
-  void damagedReplicaWithTheLongestLogBlocksRestartedPeersUntilItIsWiped() {
+  void damagedReplicaWithTheLongestLogIsRebuiltAfterItsPeersHaveRestarted() {
     long index = cluster.writeEntries(400);
     cluster.scheduler.runFor(2_000);
     cluster.isolateNodes(0);
@@ -117,15 +129,24 @@ final class DiskFaultTest {
     cluster.network.unblockLinks();
     leader.machine.getDisk().deleteFile("state-0");
     cluster.nodes.forEach(TestNode::start);
+    assertThat(cluster.writeEntries(1)).isGreaterThan(index);
+    cluster.awaitConvergence();
+  }
+
+  @Test
+  void damagedReplicaWithTheOnlyCopyOfACommittedEntryBlocksItsPeers() {
+    cluster.writeEntries(400);
+    cluster.isolateNodes(1);
+    cluster.await(cluster.propose(leader, 0, "marker"));
+    cluster.scheduler.runFor(2_000);
+    cluster.nodes.forEach(node -> node.machine.cutPower());
+    cluster.network.unblockLinks();
+    leader.machine.getDisk().deleteFile("state-0");
+    follower.machine.getDisk().wipe();
+    cluster.nodes.forEach(TestNode::start);
     cluster.scheduler.runFor(30_000);
     assertThat(cluster.findLeader(0)).isEmpty();
     assertThat(leader.hasOnDisk("marker")).isTrue();
-
-    leader.machine.killProcess();
-    leader.machine.getDisk().wipe();
-    leader.start();
-    assertThat(cluster.writeEntries(1)).isGreaterThan(index);
-    cluster.awaitConvergence();
   }
 
   @ParameterizedTest

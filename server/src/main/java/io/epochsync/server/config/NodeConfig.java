@@ -10,6 +10,7 @@ import io.epochsync.cluster.data.DataPlaneConfig;
 import io.epochsync.consensus.ConsensusConfig;
 import io.epochsync.consensus.runtime.Shard;
 import io.epochsync.protocol.Identifiers;
+import io.epochsync.storage.RocksStoreProvider;
 import java.lang.management.ManagementFactory;
 import java.net.URI;
 import java.nio.file.Path;
@@ -291,14 +292,23 @@ public record NodeConfig(
     }
 
     public long getConnectionLimit() {
-      // Without a file descriptor for its log, the node would halt.
+      // Without a file descriptor for its log or its store, the node would halt.
       long descriptorShare =
           ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
-              ? system.getMaxFileDescriptorCount() / 5 * 4
+              ? computeDescriptorShare(system.getMaxFileDescriptorCount())
               : Long.MAX_VALUE;
       return maxConnections > 0
           ? maxConnections
           : Math.min(descriptorShare, Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_CONNECTION);
+    }
+
+    /** Leaves the store its table files, and a reserve for the log, the peers and the JVM. */
+    private static long computeDescriptorShare(long descriptorLimit) {
+      long reservedCount =
+          Math.max(
+              descriptorLimit / 5,
+              RocksStoreProvider.getOpenFileLimit() + Math.min(1_024, descriptorLimit / 2));
+      return descriptorLimit - reservedCount;
     }
 
     /** By default, the cache shrinks so that the heap and it leave a quarter of the machine. */

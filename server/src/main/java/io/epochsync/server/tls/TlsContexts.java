@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -59,13 +60,24 @@ public final class TlsContexts implements AutoCloseable {
   private @Nullable Contexts replacedContexts;
 
   private record Contexts(
-      SslContext api, SslContext peerServer, SslContext peerClient, Instant expiresAt) {}
+      SslContext api, SslContext peerServer, SslContext peerClient, Instant expiresAt) {
+    Optional<String> findPeerRefusal() {
+      return HandshakeCheck.findFailure(peerClient, peerServer)
+          .map(
+              cause ->
+                  "tls: other nodes would refuse certificateFile; check its key type and key usage ("
+                      + cause
+                      + ")");
+    }
+  }
 
   /** Loads the files, or throws {@link ConfigException}. */
   public TlsContexts(NodeConfig.Tls config) {
     this.config = config;
     fileContents = readFiles();
     contexts = buildContexts();
+    // A cluster of one node works with such a certificate.
+    contexts.findPeerRefusal().ifPresent(LOGGER::error);
     var _ =
         executor.scheduleWithFixedDelay(
             this::reloadIfChanged,
@@ -111,7 +123,13 @@ public final class TlsContexts implements AutoCloseable {
       List<String> contents = readFiles();
       if (!contents.equals(fileContents)) {
         Contexts previous = contexts;
-        contexts = buildContexts();
+        Contexts renewed = buildContexts();
+        Optional<String> refusal = renewed.findPeerRefusal();
+        if (refusal.isPresent() && previous.findPeerRefusal().isEmpty()) {
+          releaseContexts(renewed);
+          throw new ConfigException(refusal.get());
+        }
+        contexts = renewed;
         // Refused files are read again, because a certificate can become valid.
         fileContents = contents;
         lastError = null;

@@ -10,6 +10,7 @@ import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
 import org.bouncycastle.asn1.x509.Extension;
 import org.bouncycastle.asn1.x509.KeyPurposeId;
+import org.bouncycastle.asn1.x509.KeyUsage;
 import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
 import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
 
@@ -20,6 +21,12 @@ public final class TestChains {
   /** Replaces the node's certificate by one that an intermediate of the authority has signed. */
   public static void writeChain(
       Path directory, int nodeHours, int intermediateHours, boolean hasClientAuth)
+      throws Exception {
+    writeChain(directory, nodeHours, intermediateHours, hasClientAuth, KeyUsage.digitalSignature);
+  }
+
+  static void writeChain(
+      Path directory, int nodeHours, int intermediateHours, boolean hasClientAuth, int keyUsage)
       throws Exception {
     X509Certificate authority =
         PemFiles.readCertificates(directory.resolve(TestAuthority.CERTIFICATE_FILE)).getFirst();
@@ -43,6 +50,7 @@ public final class TestChains {
                 new X500Name("CN=node"),
                 nodeKeys.getPublic(),
                 Duration.ofHours(nodeHours))
+            .addExtension(Extension.keyUsage, true, new KeyUsage(keyUsage))
             .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes));
     try (JcaPEMWriter writer =
         new JcaPEMWriter(Files.newBufferedWriter(directory.resolve("node.pem")))) {

@@ -6,13 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochsync.server.TestConfig;
 import io.epochsync.server.config.ConfigException;
-import io.netty.buffer.ByteBufAllocator;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslHandler;
-import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,7 +14,7 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
+import org.bouncycastle.asn1.x509.KeyUsage;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -95,6 +89,20 @@ class TlsContextsTest {
   }
 
   @Test
+  void ignoresARenewedCertificateThatPeersWouldRefuse(@TempDir Path directory) throws Exception {
+    TestConfig.createAuthority(directory);
+    try (TlsContexts contexts = loadContexts(directory)) {
+      SslContext original = contexts.getApiContext();
+
+      TestChains.writeChain(directory, 48, 48, true, KeyUsage.keyAgreement);
+      contexts.reloadIfChanged();
+
+      assertThat(contexts.getApiContext()).isSameAs(original);
+      assertThat(runHandshake(contexts, contexts)).isTrue();
+    }
+  }
+
+  @Test
   void refusesACertificateOfAnotherAuthority(@TempDir Path directory) throws Exception {
     TestConfig.createAuthority(directory);
     Files.delete(directory.resolve(TestAuthority.CERTIFICATE_FILE));
@@ -125,40 +133,8 @@ class TlsContextsTest {
   }
 
   private static boolean runHandshake(TlsContexts clientNode, TlsContexts serverNode) {
-    EmbeddedChannel client = createChannel(clientNode.getPeerTls().clientContext());
-    EmbeddedChannel server = createChannel(serverNode.getPeerTls().serverContext());
-    while (!client.outboundMessages().isEmpty()) {
-      deliverMessage(client.readOutbound(), server);
-      while (!server.outboundMessages().isEmpty()) {
-        deliverMessage(server.readOutbound(), client);
-      }
-    }
-    boolean isSuccess =
-        Stream.of(client, server)
-            .allMatch(
-                channel ->
-                    channel.isOpen()
-                        && channel.pipeline().get(SslHandler.class).handshakeFuture().isSuccess());
-    Stream.of(client, server).forEach(EmbeddedChannel::releaseOutbound);
-    return isSuccess;
-  }
-
-  private static void deliverMessage(Object message, EmbeddedChannel receiver) {
-    if (receiver.isOpen()) {
-      receiver.writeInbound(message);
-    } else {
-      ReferenceCountUtil.release(message);
-    }
-  }
-
-  private static EmbeddedChannel createChannel(SslContext context) {
-    return new EmbeddedChannel(
-        context.newHandler(ByteBufAllocator.DEFAULT),
-        new ChannelInboundHandlerAdapter() {
-          @Override
-          public void exceptionCaught(ChannelHandlerContext handlerContext, Throwable cause) {
-            handlerContext.close();
-          }
-        });
+    return HandshakeCheck.findFailure(
+            clientNode.getPeerTls().clientContext(), serverNode.getPeerTls().serverContext())
+        .isEmpty();
   }
 }

@@ -192,8 +192,14 @@ public final class ClusterFormation {
   }
 
   private void saveState(ClusterState state) {
-    cache.applyChanges(state.encodeChanges(0));
-    cache.saveFile().thenRun(() -> completion.complete(null));
+    Futures.continueOnLoop(
+        loop,
+        cache.getClusterIdFile().checkId(state.getSettings().clusterId()),
+        _ -> {
+          cache.applyChanges(state.encodeChanges(0));
+          cache.saveFile().thenRun(() -> completion.complete(null));
+        },
+        loop::halt);
   }
 
   private void scheduleRound(String waitReason) {

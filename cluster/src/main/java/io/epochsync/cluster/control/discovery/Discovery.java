@@ -65,13 +65,16 @@ public final class Discovery {
     cache.addTopologyListener(this::copyRecordedAddresses);
   }
 
-  /** Exchanges addresses and state with the next seed and with one random member. */
-  public void refreshFromPeers() {
+  /**
+   * Exchanges addresses and state with the next seed and with one random member, and runs {@code
+   * contactListener} for each other node that responds.
+   */
+  public void refreshFromPeers(Runnable contactListener) {
     List<NodeRecord> nodes = List.copyOf(state.getNodes());
-    refreshFromPeer(getNextSeed());
+    refreshFromPeer(getNextSeed(), contactListener);
     NodeRecord node = nodes.get(loop.getRandom().nextInt(nodes.size()));
     if (node.mode() != ClusterStatus.NodeMode.REMOVED) {
-      refreshFromPeer(node.descriptor().peerAddress());
+      refreshFromPeer(node.descriptor().peerAddress(), contactListener);
     }
   }
 
@@ -89,7 +92,7 @@ public final class Discovery {
         .thenApply(Announcement::decode);
   }
 
-  private void refreshFromPeer(String address) {
+  private void refreshFromPeer(String address, Runnable contactListener) {
     Futures.continueOnLoop(
         loop,
         exchangeAnnouncements(address),
@@ -97,6 +100,9 @@ public final class Discovery {
           if (isSameHistory(peer)) {
             cache.applyChanges(peer.changes());
             setAddress(peer.descriptor());
+            if (peer.descriptor().id() != config.nodeId()) {
+              contactListener.run();
+            }
           } else if (peer.isMember() && foreignAddresses.add(address)) {
             LOGGER.warn(
                 "Node {} ignores {}: {}",

@@ -175,6 +175,7 @@ final class HostedReplica implements ReplicaListener {
                 Placement.describeGroup(group),
                 member.node(),
                 reason);
+            host.markDamaged(group);
             deleteOnceOthersLead(
                 "damaged, and waiting for a leader on another node to rebuild it: " + reason);
           }
@@ -239,6 +240,7 @@ final class HostedReplica implements ReplicaListener {
     phase = Phase.RUNNING;
     running =
         new RunningReplica(
+            host,
             raft,
             data,
             new LoadMeter(context.config().loadWindowMillis(), loop.getMonotonicMillis()));

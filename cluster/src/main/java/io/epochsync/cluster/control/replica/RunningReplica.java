@@ -7,6 +7,7 @@ import io.epochsync.cluster.control.state.Placement;
 import io.epochsync.cluster.control.state.ReplicaReport;
 import io.epochsync.consensus.Member;
 import io.epochsync.consensus.RaftGroup;
+import io.epochsync.consensus.RaftHost;
 import io.epochsync.consensus.RaftReplica;
 import io.epochsync.consensus.ReplicaStatus;
 import java.util.List;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A replica from its start until it is closed. Runs on the event loop. */
 final class RunningReplica {
+  private final RaftHost host;
   private final RaftReplica raft;
   private final DataPlane.Replica data;
   private final LoadMeter loadMeter;
@@ -23,7 +25,8 @@ final class RunningReplica {
   private long replayEndIndex;
   private boolean hasReplayedLog;
 
-  RunningReplica(RaftReplica raft, DataPlane.Replica data, LoadMeter loadMeter) {
+  RunningReplica(RaftHost host, RaftReplica raft, DataPlane.Replica data, LoadMeter loadMeter) {
+    this.host = host;
     this.raft = raft;
     this.data = data;
     this.loadMeter = loadMeter;
@@ -64,6 +67,9 @@ final class RunningReplica {
   @Nullable String findWaitReason() {
     if (hasDigestMismatch()) {
       return data.findDigestMismatch();
+    }
+    if (host.isLogHung()) {
+      return "waiting for a write to the node's log, whose disk does not respond";
     }
     if (!raft.isServing()) {
       return raft.getStatus().waitReason();

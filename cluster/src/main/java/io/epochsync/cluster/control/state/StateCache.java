@@ -32,6 +32,7 @@ public final class StateCache {
   private final EventLoop loop;
   private final StateFile file;
   private final ErasureRecord erasureRecord;
+  private final ClusterIdFile clusterIdFile;
   private final int localNode;
   private final LevelRange supportedLevels;
   private volatile long diskId = NO_DISK_ID;
@@ -42,6 +43,7 @@ public final class StateCache {
     supportedLevels = runtime.supportedLevels();
     this.localNode = localNode;
     file = new StateFile(loop, runtime.disk(), CacheContent.FILE_NAME);
+    clusterIdFile = new ClusterIdFile(loop, runtime.disk());
     erasureRecord = new ErasureRecord(loop, runtime.disk());
   }
 
@@ -100,6 +102,10 @@ public final class StateCache {
 
   public ErasureRecord getErasureRecord() {
     return erasureRecord;
+  }
+
+  public ClusterIdFile getClusterIdFile() {
+    return clusterIdFile;
   }
 
   public long getDurableVersion() {

@@ -1,0 +1,28 @@
+package io.epochsync.cli.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+final class StopCheckTest {
+  @Test
+  void replicaThatIsNotCaughtUpCountsForNoMajority() throws IOException {
+    JsonNode status =
+        new ObjectMapper()
+            .readTree(
+                """
+                {"isCurrent": true,
+                 "nodes": [{"id": 0, "health": "up"}, {"id": 1, "health": "up"}, {"id": 2, "health": "up"}],
+                 "partitions": [{"id": 7, "replicas": [
+                   {"node": 0, "role": "leader", "isCaughtUp": true},
+                   {"node": 1, "role": "follower", "isCaughtUp": true},
+                   {"node": 2, "role": "follower", "isCaughtUp": false}]}]}
+                """);
+    assertThat(StopCheck.findRefusal(status, List.of(1))).endsWith("no serving majority: 7");
+    assertThat(StopCheck.findRefusal(status, List.of(2))).isNull();
+  }
+}
