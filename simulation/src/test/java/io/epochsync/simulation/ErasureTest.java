@@ -124,6 +124,29 @@ final class ErasureTest {
   }
 
   @Test
+  void purgeIsNotErasedWhileAnOldCopyOfADiskHasItsData() {
+    Fixture fixture = new Fixture(FOUR_NODES);
+    String purge = fixture.createAndPurgePatient();
+    SimulatedNode node = fixture.cluster.getNodes().get(2);
+    node.stopProcess();
+    fixture.awaitResult(node.getProcessExit());
+    SimulatedNode.Backup copy = node.createBackup();
+    node.startProcess();
+    fixture.awaitErasure(purge, HOUR_MILLIS);
+    node.restoreBackup(copy);
+    node.startProcess();
+    fixture.scheduler.runUntil("the node is ready", 60_000, node::isReady);
+
+    AdminService.PurgeStatus status = fixture.readStatus(purge);
+    assertThat(status.purge().stage()).isNotEqualTo(Purge.Stage.ERASED);
+    assertThat(status.pendingReplicas()).containsExactly(2);
+    assertThat(fixture.callNode(process -> process.getReportService().listPurges(null, 10)).items())
+        .noneMatch(listed -> listed.stage() == Purge.Stage.ERASED);
+    fixture.awaitErasure(purge, SWEEP_TIMEOUT_MILLIS);
+    assertThat(fixture.findMarkers()).isEmpty();
+  }
+
+  @Test
   void neitherARestartNorAnEmptyDiskStartsASweep() {
     Fixture fixture = new Fixture(FOUR_NODES);
     fixture.awaitErasure(fixture.createAndPurgePatient(), HOUR_MILLIS);

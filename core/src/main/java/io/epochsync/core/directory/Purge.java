@@ -106,6 +106,11 @@ public record Purge(
         missingRecords);
   }
 
+  /** Returns this purge as it is reported while an old disk has brought its data back. */
+  public Purge withoutErasure() {
+    return stage == Stage.ERASED ? advanceTo(Stage.SWEEPING, 0) : this;
+  }
+
   Purge advanceTo(Stage next, long timeMillis) {
     return new Purge(
         id,

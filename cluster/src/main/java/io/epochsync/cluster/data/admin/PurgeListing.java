@@ -3,6 +3,7 @@ package io.epochsync.cluster.data.admin;
 import io.epochsync.cluster.ClusterView;
 import io.epochsync.cluster.RpcTypes;
 import io.epochsync.cluster.api.AdminService;
+import io.epochsync.cluster.data.erasure.SweepCoordinator;
 import io.epochsync.cluster.data.replica.PartitionReplica;
 import io.epochsync.cluster.data.routing.PartitionCall;
 import io.epochsync.cluster.data.routing.PartitionRouter;
@@ -36,7 +37,11 @@ public final class PurgeListing {
 
   record Query(Position after, int limit) {}
 
-  record Answer(List<Purge> purges, boolean hasMore, long total) {}
+  record Answer(List<Purge> purges, boolean hasMore, long total) {
+    Answer withoutErasures() {
+      return new Answer(purges.stream().map(Purge::withoutErasure).toList(), hasMore, total);
+    }
+  }
 
   private PurgeListing() {}
 
@@ -46,6 +51,7 @@ public final class PurgeListing {
     MergedListing listing = new MergedListing(limit, view.getPartitionCount());
     return router
         .callAllLeaders(LIST, new Query(position, listing.getPartitionLimit()))
+        .thenCompose(answers -> checkErasures(router, answers))
         .thenApply(
             answers ->
                 listing
@@ -59,6 +65,25 @@ public final class PurgeListing {
                         PurgeListing::countRecords,
                         last -> last.fencedAtMillis() + "-" + last.id())
                     .withTotal(answers.stream().mapToLong(Answer::total).sum()));
+  }
+
+  private static CompletableFuture<List<Answer>> checkErasures(
+      PartitionRouter router, List<Answer> answers) {
+    if (answers.stream()
+        .flatMap(answer -> answer.purges.stream())
+        .noneMatch(purge -> purge.stage() == Purge.Stage.ERASED)) {
+      return CompletableFuture.completedFuture(answers);
+    }
+    return router
+        .callLeader(
+            SweepCoordinator.PARTITION,
+            SweepCoordinator.LIST_PENDING_NODES,
+            SweepCoordinator.PurgePosition.ERASED)
+        .thenApply(
+            pending ->
+                pending.nodes().isEmpty()
+                    ? answers
+                    : answers.stream().map(Answer::withoutErasures).toList());
   }
 
   private static CompletableFuture<Answer> listInPartition(PartitionReplica replica, Query query) {

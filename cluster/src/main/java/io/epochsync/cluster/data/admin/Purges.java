@@ -295,7 +295,10 @@ public final class Purges {
                   .thenApply(
                       _ ->
                           new AdminService.PurgeStatus(
-                              purge, nodes.join(), pendingDevices.join(), expiry.join().millis));
+                              nodes.join().isEmpty() ? purge : purge.withoutErasure(),
+                              nodes.join(),
+                              pendingDevices.join(),
+                              expiry.join().millis));
             });
   }
 
@@ -342,12 +345,11 @@ public final class Purges {
   }
 
   private CompletableFuture<List<Integer>> listPendingNodes(Purge purge) {
-    if (purge.stage() == Purge.Stage.ERASED) {
-      return completedFuture(List.of());
-    }
     var position =
         new SweepCoordinator.PurgePosition(
-            directories.getPartition(purge.patient()), purge.sequence());
+            directories.getPartition(purge.patient()),
+            purge.sequence(),
+            purge.stage() == Purge.Stage.ERASED);
     return router
         .callLeader(SweepCoordinator.PARTITION, SweepCoordinator.LIST_PENDING_NODES, position)
         .thenApply(SweepCoordinator.PendingNodes::nodes);

@@ -18,10 +18,13 @@ import io.epochsync.core.model.TeamRef;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -62,12 +65,14 @@ public final class SweepCoordinator {
           PurgePosition.class,
           PendingNodes.class,
           (replica, purge) ->
-              completedFuture(
-                  requireNonNull(replica.getLeadership().sweeps).listPendingNodes(purge)));
+              requireNonNull(replica.getLeadership().sweeps).listPendingNodes(purge));
 
   private static final Logger LOG = LoggerFactory.getLogger(SweepCoordinator.class);
   private static final long BACKLOG_INTERVAL_MILLIS = 60_000;
   private static final long RETRY_DELAY_MILLIS = 2_000;
+
+  /** Status calls within this time share one check of the disks, and wait no longer for a node. */
+  private static final long STATUS_CHECK_MILLIS = 500;
 
   private static final long MIN_POLL_INTERVAL_MILLIS = 200;
   private static final long MAX_POLL_INTERVAL_MILLIS = 3_000;
@@ -77,6 +82,16 @@ public final class SweepCoordinator {
   private final ClusterView view;
   private final PartitionRouter router;
   private final long[] erasedPurgeCounts;
+
+  /** The nodes that have failed the {@link OldDiskCheck}, until a sweep has ended. */
+  private final Set<Integer> oldDiskNodes = new HashSet<>();
+
+  private CompletableFuture<Void> statusCheck = completedFuture(null);
+  private long nextStatusCheckMillis = Long.MIN_VALUE;
+
+  /** By partition, the number of erased purges while no sweep runs. Null until it is known. */
+  private @Nullable List<Long> knownErasedCounts;
+
   private @Nullable Sweep sweep;
   private long sweepStartMillis;
   private long nextBacklogCheckMillis;
@@ -94,7 +109,10 @@ public final class SweepCoordinator {
   private EventLoop.@Nullable Timer timer;
 
   /** The purge with number {@code sequence} in the directory of {@code partition}. */
-  public record PurgePosition(int partition, long sequence) {}
+  public record PurgePosition(int partition, long sequence, boolean isErased) {
+    /** An old disk counts against every erased purge, whatever its position. */
+    public static final PurgePosition ERASED = new PurgePosition(0, 0, true);
+  }
 
   public record PendingNodes(List<Integer> nodes) {}
 
@@ -117,20 +135,75 @@ public final class SweepCoordinator {
 
   private void requestSweep() {
     isSweepRequested = true;
+    advanceStep();
+  }
+
+  private void advanceStep() {
     if (timer != null) {
       timer.cancel();
       scheduleStep(0);
     }
   }
 
-  private PendingNodes listPendingNodes(PurgePosition purge) {
-    return new PendingNodes(
-        view.getNodes().stream()
-            .filter(
-                node ->
-                    !reports.containsKey(node)
-                        || reports.get(node).getPurgeCount(purge.partition) <= purge.sequence)
-            .toList());
+  private CompletableFuture<PendingNodes> listPendingNodes(PurgePosition purge) {
+    if (purge.isErased) {
+      return checkDisksForStatus().thenApply(_ -> selectNodes(oldDiskNodes::contains));
+    }
+    return completedFuture(
+        selectNodes(
+            node ->
+                !reports.containsKey(node)
+                    || reports.get(node).getPurgeCount(purge.partition) <= purge.sequence));
+  }
+
+  private PendingNodes selectNodes(Predicate<Integer> isPending) {
+    return new PendingNodes(view.getNodes().stream().filter(isPending).toList());
+  }
+
+  /** It leaves the request of a sweep to the next step, because one may be preparing a sweep. */
+  private CompletableFuture<Void> checkDisksForStatus() {
+    if (statusCheck.isDone() && loop.getMonotonicMillis() >= nextStatusCheckMillis) {
+      nextStatusCheckMillis = loop.getMonotonicMillis() + STATUS_CHECK_MILLIS;
+      CompletableFuture<?> counts =
+          sweep != null || knownErasedCounts != null
+              ? completedFuture(null)
+              : router
+                  .callAllLeaders(SweepPreparation.READ_BACKLOG, PartitionCall.EMPTY)
+                  .thenAccept(this::recordErasedCounts);
+      statusCheck = counts.thenCompose(_ -> findOldDisks());
+    }
+    return statusCheck;
+  }
+
+  private CompletableFuture<Void> findOldDisks() {
+    OldDiskCheck.Request request = createDiskCheck();
+    CompletableFuture<Void> completion = Futures.completeAfter(loop, STATUS_CHECK_MILLIS, null);
+    Futures.callAll(
+            view.getNodes(),
+            node ->
+                new OldDiskCheck(rpc, view)
+                    .checkNode(node, request)
+                    .thenAccept(
+                        isCurrent -> {
+                          if (!isCurrent && oldDiskNodes.add(node)) {
+                            nextBacklogCheckMillis = loop.getMonotonicMillis();
+                            advanceStep();
+                          }
+                        }))
+        .whenComplete((_, _) -> completion.complete(null));
+    return completion;
+  }
+
+  private void recordErasedCounts(List<SweepPreparation.Backlog> backlogs) {
+    knownErasedCounts =
+        backlogs.stream()
+            .map(backlog -> Objects.requireNonNullElse(backlog.erasedCount(), 0L))
+            .toList();
+  }
+
+  private OldDiskCheck.Request createDiskCheck() {
+    List<Long> counts = sweep == null ? requireNonNull(knownErasedCounts) : baseCounts;
+    return new OldDiskCheck.Request(counts, Sweep.NO_ID, counts);
   }
 
   private void scheduleStep(long delayMillis) {
@@ -152,7 +225,7 @@ public final class SweepCoordinator {
   }
 
   private long computeStepDelay() {
-    if (sweep == null && !isSweepRequested) {
+    if (sweep == null && !isSweepRequested && oldDiskNodes.isEmpty()) {
       return BACKLOG_INTERVAL_MILLIS;
     }
     long elapsedMillis = loop.getMonotonicMillis() - sweepStartMillis;
@@ -178,13 +251,8 @@ public final class SweepCoordinator {
 
   /** Ignores the nodes that do not respond. */
   private CompletableFuture<Void> checkDisks(List<SweepPreparation.Backlog> backlogs) {
-    List<Long> counts =
-        sweep == null
-            ? backlogs.stream()
-                .map(backlog -> Objects.requireNonNullElse(backlog.erasedCount(), 0L))
-                .toList()
-            : baseCounts;
-    var request = new OldDiskCheck.Request(counts, Sweep.NO_ID, counts);
+    recordErasedCounts(backlogs);
+    OldDiskCheck.Request request = createDiskCheck();
     return Futures.callAll(
             view.getNodes(), node -> checkDisk(node, request).exceptionally(_ -> true))
         .thenAccept(_ -> {});
@@ -202,6 +270,9 @@ public final class SweepCoordinator {
                     node);
                 isSweepRequested = true;
                 isFullSweepRequested = true;
+                oldDiskNodes.add(node);
+              } else if (sweep == null && !isFullSweepRequested) {
+                oldDiskNodes.remove(node);
               }
               return isCurrent;
             });
@@ -310,6 +381,8 @@ public final class SweepCoordinator {
                             current.id(),
                             loop.getMonotonicMillis() - sweepStartMillis);
                         sweep = null;
+                        knownErasedCounts = current.getPurgeCounts();
+                        oldDiskNodes.clear();
                       });
             });
   }
