@@ -52,6 +52,7 @@ public final class SegmentBuilder {
   private long manifestMillis;
   private long segmentMillis;
   private int patientReadCount;
+  private boolean hasCheckedLoss;
   private boolean isReadingManifest;
   private boolean hasEnded;
 
@@ -210,14 +211,20 @@ public final class SegmentBuilder {
       hasEnded = true;
       return;
     }
-    manifestMillis = startMillis;
-    byte[] encoded = ClusterManifest.CODEC.encode(manifest);
-    boolean isChanged = !Arrays.equals(encoded, encodedManifest);
     boolean hasLostNode = getLostNodeCount(manifest) > lostNodeCount;
-    if (hasLostNode || encodedManifest.length == 0) {
+    if (hasLostNode || !hasCheckedLoss) {
+      hasCheckedLoss = true;
       lostNodeCount = getLostNodeCount(manifest);
       guard.recordLoss(hasLostNode);
     }
+    // A manifest without keys confirms the history, but a restore could not use it.
+    if (manifest.cursorKeys().isEmpty()) {
+      guard.recordManifest(false, checkNumber);
+      return;
+    }
+    manifestMillis = startMillis;
+    byte[] encoded = ClusterManifest.CODEC.encode(manifest);
+    boolean isChanged = !Arrays.equals(encoded, encodedManifest);
     if (isChanged) {
       encodedManifest = encoded;
       changedManifest = manifest;
