@@ -8,6 +8,12 @@ public final class Limits {
   public static final int MAX_RECORD_BYTES = 4 << 20;
   public static final int MAX_PATIENT_BYTES = 64 << 20;
   public static final int MAX_HELD_WRITES_PER_PATIENT = 100_000;
+
+  /** The number and the size of a patient's held and discarded writes together. */
+  public static final int MAX_UNAPPLIED_WRITES_PER_PATIENT = 125_000;
+
+  public static final int MAX_UNAPPLIED_BYTES_PER_PATIENT = 80 << 20;
+
   public static final int MAX_IDENTIFIER_LENGTH = 128;
   public static final int MAX_FIELD_NAME_BYTES = 128;
   public static final int MAX_VALUE_DEPTH = 64;

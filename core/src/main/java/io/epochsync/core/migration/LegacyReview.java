@@ -45,12 +45,7 @@ public final class LegacyReview {
   /** Loads the pages of {@code image} that a decision on {@code keys} reads. */
   public static void loadPages(PatientImage image, List<String> keys) {
     Set<String> records = new LinkedHashSet<>();
-    for (String key : keys) {
-      HeldMutation held = image.getLedger().findHeldMutation(key);
-      if (held != null) {
-        records.addAll(held.operations().listRecords());
-      }
-    }
+    image.readHeldMutations(keys).forEach(held -> records.addAll(held.operations().listRecords()));
     image.loadRecords(records);
     ReviewDecider.loadKeys(image, keys);
   }
@@ -78,7 +73,7 @@ public final class LegacyReview {
     boolean isRefused =
         command.reviewedVersion() != null && command.reviewedVersion() > image.getVersion();
     for (String key : new LinkedHashSet<>(command.keys())) {
-      HeldMutation held = image.getLedger().findHeldMutation(key);
+      HeldMutation held = image.readHeldMutations(List.of(key)).stream().findFirst().orElse(null);
       if (held == null) {
         isRefused |= !decider.hasOutcome(key, command.isCopy(), null);
       } else if ((held.write().reason() == Reason.KEY_EXPIRED) != command.isCopy()) {

@@ -5,6 +5,7 @@ import io.epochsync.core.model.RecordCodec;
 import io.epochsync.core.patient.Assignment;
 import io.epochsync.core.patient.Handoff;
 import io.epochsync.core.patient.HeldTotals;
+import io.epochsync.core.patient.JournalFold;
 import io.epochsync.core.patient.PatientCopy;
 import io.epochsync.core.store.PagedMap;
 import io.epochsync.core.store.Prefetch;
@@ -30,6 +31,8 @@ public final class HeldListing {
 
   /** Exceeds the duration of a query of all partitions. */
   private static final long DEPARTURE_RETENTION_MILLIS = 60_000;
+
+  private static final long MAX_UNMIGRATED_BYTES = 1 << 20;
 
   private final Partition partition;
   private final PagedMap<Row, RowValue<Row>> rows;
@@ -148,6 +151,18 @@ public final class HeldListing {
         updateCopy(Objects.requireNonNull(partition.findCopy(row.home, row.patient)));
       }
     }
+  }
+
+  /**
+   * Moves the operations of large held writes into pages. Before feature level 4 they stayed in the
+   * journal or the image row, which can be too large to load. The rest of the partition must be
+   * loaded.
+   */
+  void migrateContent() {
+    streamEntriesFrom(null, "")
+        .filter(entry -> entry.totals.byteCount() > MAX_UNMIGRATED_BYTES)
+        .toList()
+        .forEach(entry -> JournalFold.foldInSteps(partition.store.getRows(), getCopy(entry)));
   }
 
   /** Lists {@code copy} exactly if it has held or discarded writes. */

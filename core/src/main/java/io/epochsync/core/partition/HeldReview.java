@@ -21,14 +21,16 @@ public record HeldReview(
     HeldMutation held, long version, ReleasePlan plan, Map<Long, CommitLog.Commit> commits) {
   /** Reviews {@code held}, which is in the ledger of {@code image}. */
   public static HeldReview create(PatientImage image, HeldMutation held, Hashes hashes) {
-    ReleasePlan plan = ReleasePlan.create(image, List.of(held.write().key()), hashes);
+    List<String> keys = List.of(held.write().key());
+    ReleasePlan plan = ReleasePlan.create(image, keys, hashes);
     Map<Long, CommitLog.Commit> commits = image.getLedger().getCommits().decodeCommits();
     long version = image.getVersion();
     for (ReleasePlan.Step step : plan.steps()) {
       HeldWrite write = step.held().write();
       commits.put(++version, new CommitLog.Commit(write.author().user(), write.heldAtMillis()));
     }
-    return new HeldReview(held, image.getVersion(), plan, commits);
+    return new HeldReview(
+        image.readHeldMutations(keys).getFirst(), image.getVersion(), plan, commits);
   }
 
   /** Returns everything in the review that has field values. */

@@ -160,6 +160,9 @@ public final class Partition {
         store, PatientCopy.ROW_CODEC, partition.changes, partition::migrateCopy);
     partition.storage.segments.load(store, partition::findCopy);
     partition.heldListing.migrateRows();
+    if (header.featureLevel() < FeatureLevel.ATOMIC_CALLS) {
+      partition.heldListing.migrateContent();
+    }
     return partition;
   }
 

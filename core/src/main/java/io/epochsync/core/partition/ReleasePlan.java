@@ -70,10 +70,12 @@ public record ReleasePlan(
       groups.getBasis(held).listDependencies().forEach(source -> sourceKeys.add(source.key()));
     }
     image.loadKeys(sourceKeys);
+    List<HeldMutation> loaded =
+        image.readHeldMutations(writes.stream().map(held -> held.write().key()).toList());
     Planner planner = new Planner(image, new RecordDraft(image, records, hashes), hashes);
     Operations current = planner.draft.encodeRecords();
     List<Step> steps = new ArrayList<>();
-    writes.forEach(held -> steps.add(planner.planStep(held, groups.getBasis(held))));
+    loaded.forEach(held -> steps.add(planner.planStep(held, groups.getBasis(held))));
     return new ReleasePlan(steps, records, current, planner.draft.encodeRecords());
   }
 

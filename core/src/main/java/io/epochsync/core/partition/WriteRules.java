@@ -8,6 +8,7 @@ import io.epochsync.core.model.Hashes;
 import io.epochsync.core.patient.Basis;
 import io.epochsync.core.patient.ConflictFinder;
 import io.epochsync.core.patient.HashedEntry;
+import io.epochsync.core.patient.HeldTotals;
 import io.epochsync.core.patient.HeldWrite;
 import io.epochsync.core.patient.IdempotencyKeys;
 import io.epochsync.core.patient.JournalEntry;
@@ -38,6 +39,14 @@ public final class WriteRules {
   private static final long MAX_VERSION = Integer.MAX_VALUE;
 
   private static final long LOST_VERSION = -1;
+
+  /** Keeps a hold within a log entry. Only implicit dependencies can exceed it. */
+  private static final int MAX_BASIS_BYTES = 6 << 20;
+
+  private static final String DISCARDED_LIMIT_DETAIL =
+      "the patient's held and discarded writes have reached the limit of %d writes or %d bytes; purge discarded writes"
+          .formatted(
+              Limits.MAX_UNAPPLIED_WRITES_PER_PATIENT, Limits.MAX_UNAPPLIED_BYTES_PER_PATIENT);
 
   private final Hashes hashes;
   private long scanCost;
@@ -124,9 +133,27 @@ public final class WriteRules {
       }
     }
     Basis heldBasis = basis.addUnwrittenRecords(unwrittenRecords);
-    return exceedsHeldLimit(view, operations.getByteCount() + heldBasis.estimateBytes())
-        ? refuseMutation(view, Reason.HELD_WRITE_QUOTA, null)
-        : new Decision.HoldWithBasis(view.getEntryCount(), reason, heldBasis);
+    return holdWithinLimits(view, operations.getByteCount(), reason, heldBasis);
+  }
+
+  private static Decision holdWithinLimits(
+      WriteView view, int operationBytes, Reason reason, Basis basis) {
+    int byteCount = operationBytes + basis.estimateBytes();
+    if (exceedsHeldLimit(view, byteCount)) {
+      return refuseMutation(view, Reason.HELD_WRITE_QUOTA, null);
+    }
+    HeldTotals totals = view.getCopy().getHeldTotals();
+    if (view.getHeldCount() + totals.discardedCount() >= Limits.MAX_UNAPPLIED_WRITES_PER_PATIENT
+        || view.getHeldBytes() + totals.discardedBytes() + byteCount
+            > Limits.MAX_UNAPPLIED_BYTES_PER_PATIENT) {
+      return refuseMutation(view, Reason.HELD_WRITE_QUOTA, DISCARDED_LIMIT_DETAIL);
+    }
+    return basis.estimateBytes() > MAX_BASIS_BYTES
+        ? refuseMutation(
+            view,
+            Reason.HELD_WRITE_QUOTA,
+            "it depends on " + basis.sources().size() + " held writes; review those first")
+        : new Decision.HoldWithBasis(view.getEntryCount(), reason, basis);
   }
 
   /** Returns the sum of {@link ConflictFinder#getScanCost} over all decisions so far. */

@@ -77,6 +77,22 @@ public record ContentRows(
     joiner.finishRow();
   }
 
+  /** As {@link #scanImageAndJournal}, for the stored row at {@code position}, if there is one. */
+  void scanRow(
+      Store store,
+      long position,
+      BiConsumer<byte[], byte[]> visitor,
+      Consumer<byte[]> keyConsumer) {
+    RowJoiner joiner = new RowJoiner(visitor);
+    store.scanPrefix(
+        createKey(position),
+        (key, value) -> {
+          keyConsumer.accept(key);
+          joiner.addPiece(key, value);
+        });
+    joiner.finishRow();
+  }
+
   /**
    * Visits the rows that are not pages, and passes the key of each piece to {@code keyConsumer}.
    */

@@ -21,6 +21,11 @@ public record ContentSizes(int recordPageBytes) {
     return 32L * recordPageBytes;
   }
 
+  /** Returns the size up to which the operations of a held write stay in the image row. */
+  int getMaxInlineHeldBytes() {
+    return recordPageBytes / 1024;
+  }
+
   /** Returns the size up to which a journal is not folded. */
   int getMinFoldBytes() {
     return recordPageBytes / 8;

@@ -164,6 +164,35 @@ public record ContentSnapshot(
       stored.journal.tailMap(chains.getFirst().firstEntry()).clear();
     }
     PatientImage image = buildImage(store, stored, PatientImage.Scope.RECORDS_AND_LEDGER);
+    return replaceImage(store, image, keyHorizonMillis, batch);
+  }
+
+  /**
+   * Folds the first stored journal rows, until they need about {@code maxBytes} in memory. Returns
+   * false if that has reached the end of the journal. Nothing else may be writing the rows.
+   */
+  boolean foldJournalPrefix(Store store, long keyHorizonMillis, long maxBytes, RowBatch batch) {
+    StoredRows stored = new StoredRows();
+    rows.scanRow(store, IMAGE_POSITION, stored::addRow, batch::delete);
+    if (stored.image.length == 0) {
+      return false;
+    }
+    PatientImage image = decodeImage(store, stored, PatientImage.Scope.RECORDS_AND_LEDGER);
+    long endBytes = image.estimateBytes() + maxBytes;
+    for (long entryCount = -1;
+        entryCount < image.entryCount && image.estimateBytes() < endBytes; ) {
+      entryCount = image.entryCount;
+      rows.scanRow(store, entryCount + 1, stored::addRow, batch::delete);
+      stored.journal.values().forEach(row -> JournalRow.visitEntries(row, image::apply));
+      stored.journal.clear();
+    }
+    boolean isFull = image.estimateBytes() >= endBytes;
+    replaceImage(store, image, keyHorizonMillis, batch);
+    return isFull;
+  }
+
+  private JournalFold.Result replaceImage(
+      Store store, PatientImage image, long keyHorizonMillis, RowBatch batch) {
     PageChanges changes = new PageChanges(hashes, sizes, image.entryCount);
     batch.put(rows.createKey(IMAGE_POSITION), image.encodeRow(keyHorizonMillis, changes));
     changes.removedIds.forEach(id -> rows.readPage(store, id, batch::delete));

@@ -5,12 +5,13 @@ import io.epochsync.core.model.RecordCodec;
 import io.epochsync.protocol.ByteReader;
 import io.epochsync.protocol.Operations;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A held or discarded write and its operations.
  *
+ * @param operations in a {@link HomeLedger}, only their record IDs are reliable. {@link
+ *     PatientImage#readHeldMutations} returns the operations themselves.
  * @param baseVersion the version that its author stated, or else the one at which it was held.
  *     Feature level 1 did not store it, so it is 0 for a write that was held then.
  * @param refusedCallIds the latest calls whose release of it was refused
@@ -60,8 +61,7 @@ public record HeldMutation(
         new CommitLog.Commit(actor, timeMillis));
   }
 
-  HeldMutation excludeRecords(Set<String> records) {
-    return new HeldMutation(
-        write, operations.excludeRecords(records), baseVersion, refusedCallIds, basis, discard);
+  HeldMutation withOperations(Operations replacement) {
+    return new HeldMutation(write, replacement, baseVersion, refusedCallIds, basis, discard);
   }
 }

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 public final class HomeLedger {
   private final KeyTable keys = new KeyTable();
   private final Map<String, HeldMutation> heldMutations = new TreeMap<>();
+  final HeldPages pages = new HeldPages();
   private final CommitLog commits = new CommitLog();
   private final Map<Long, Long> restoredVersions = new TreeMap<>();
 
@@ -143,12 +144,21 @@ public final class HomeLedger {
     }
   }
 
+  /** See {@link HeldPages#foldPages}. */
+  void foldHeldWrites(ContentPage.RowReader rows, PageChanges changes) {
+    erasePurgedRecords();
+    pages.foldPages(heldMutations, rows, changes);
+  }
+
   void write(ByteWriter writer) {
     getKeyTable().write(new CompactWriter(writer.writeVarint(lastInitialVersion)));
     commits.write(writer.writeList(getHeldMutations(), HeldMutation.CODEC::write));
     writer.writeList(
         restoredVersions.entrySet(),
         (entry, output) -> output.writeVarint(entry.getKey()).writeVarint(entry.getValue()));
+    if (!pages.isEmpty()) {
+      pages.write(writer);
+    }
   }
 
   /** Records the key and the held write of {@code entry}. */
@@ -205,7 +215,14 @@ public final class HomeLedger {
   private void erasePurgedRecords() {
     if (!unerasedRecordHashes.isEmpty()) {
       keys.eraseHashes(unerasedRecordHashes);
-      heldMutations.replaceAll((_, held) -> held.excludeRecords(unerasedRecords));
+      heldMutations.replaceAll(
+          (key, held) -> {
+            Operations remaining = held.operations().excludeRecords(unerasedRecords);
+            if (remaining.getByteCount() != held.operations().getByteCount()) {
+              pages.recordPurge(key);
+            }
+            return held.withOperations(remaining);
+          });
       heldMutations.values().removeIf(held -> held.operations().isEmpty());
       frontier = null;
       unerasedRecords.clear();

@@ -28,6 +28,8 @@ public final class JournalFold {
    */
   static final Object LARGE_FOLD_LOCK = new Object();
 
+  private static final long STEP_BYTES = 8 << 20;
+
   private final long keyHorizonMillis;
   private @Nullable Result result;
 
@@ -65,6 +67,21 @@ public final class JournalFold {
       ContentRows rows = ContentRows.ofStored(marker.contentId);
       new JournalFold(marker.keyHorizonMillis)
           .writePendingFold(store, ContentSnapshot.ofExclusiveRows(rows, null, hashes, sizes));
+    }
+  }
+
+  /**
+   * Folds the stored journal of {@code copy}, of any length, in batches of bounded size. Nothing
+   * else may be using {@code store}.
+   */
+  public static void foldInSteps(Store store, PatientCopy copy) {
+    ContentSnapshot snapshot = copy.createSnapshot().withStoredRows();
+    synchronized (LARGE_FOLD_LOCK) {
+      for (boolean hasMore = true; hasMore; ) {
+        RowBatch batch = new RowBatch();
+        hasMore = snapshot.foldJournalPrefix(store, copy.getKeyHorizonMillis(), STEP_BYTES, batch);
+        store.write(batch);
+      }
     }
   }
 

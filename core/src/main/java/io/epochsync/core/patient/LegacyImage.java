@@ -178,7 +178,7 @@ public record LegacyImage(long version, Operations records, Ledger ledger) {
         removedRecords,
         stamps,
         collectOutcomes(image.getLedger().getKeyTable(), keyHorizonMillis),
-        image.getLedger().getHeldMutations().stream()
+        image.readAllHeldMutations().stream()
             .map(held -> new StoredHold(held.write(), held.operations()))
             .toList());
   }

@@ -24,6 +24,9 @@ public final class PatientContent {
   /** About the size of an entry without its key and operations. */
   private static final int ENTRY_OVERHEAD_BYTES = 24;
 
+  /** About the largest size of a held write in an image row. */
+  private static final long HELD_WRITE_BYTES = 256;
+
   static final long NO_ID = 0;
   private static final ContentRows NO_ROWS = ContentRows.ofStored(NO_ID);
 
@@ -244,9 +247,10 @@ public final class PatientContent {
     boolean hasManyRows =
         storedRowCount
             > MIN_ROWS_TO_MERGE + id % MIN_ROWS_TO_MERGE + storedJournalBytes / EFFICIENT_ROW_BYTES;
-    // A fold copies every held write, so the journal must outweigh them.
+    // A fold copies the ledger's part of every held write, so the journal must outweigh those.
+    long heldBytes = Math.min(copy.getHeldBytes(), HELD_WRITE_BYTES * copy.getHeldTotals().count());
     if (hasPurgedData
-        || (hasLongJournal(snapshot.sizes()) && storedJournalBytes > copy.getHeldBytes() * 2)
+        || (hasLongJournal(snapshot.sizes()) && storedJournalBytes > heldBytes * 2)
         || (unstoredImage != null && LegacyImage.isUncompressed(unstoredImage))) {
       captureFold(checkpoint, snapshot, copy);
     } else if (hasManyRows

@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 public final class PatientImage {
   private static final int FORMAT_VERSION = 3;
 
+  /** That of an image whose ledger is followed by its {@link HeldPages}. */
+  private static final int HELD_PAGES_FORMAT_VERSION = 4;
+
   /** That of release 0.2.0, whose ledger has no bases and no commit log. */
   private static final int PREVIOUS_FORMAT_VERSION = 2;
 
@@ -97,9 +100,12 @@ public final class PatientImage {
       skippedBytes = scope == Scope.LEDGER ? reader.getPosition() : 0;
       if (scope.hasLedger()) {
         ledger.read(reader, bytes[0] == PREVIOUS_FORMAT_VERSION, !scope.hasValues());
+        if (bytes[0] == HELD_PAGES_FORMAT_VERSION && scope.hasValues()) {
+          ledger.pages.read(reader);
+        }
       }
     }
-    if (bytes[0] != FORMAT_VERSION) {
+    if (bytes[0] < FORMAT_VERSION) {
       ledger.getCommits().restartAfter(version);
     }
     decodedBytes =
@@ -111,7 +117,7 @@ public final class PatientImage {
   public static byte[] encodeNewPatient(Operations creations) {
     RecordRange range = new RecordRange();
     range.addCreations(creations);
-    ByteWriter output = startEncoding(0);
+    ByteWriter output = startEncoding(FORMAT_VERSION, 0);
     RecordSet.writeUnpaged(range.records.values(), output);
     new HomeLedger().write(output);
     return output.toByteArray();
@@ -212,8 +218,41 @@ public final class PatientImage {
     return findRecord(record, true);
   }
 
+  /** Returns those of {@code keys} that are held or discarded, with their operations. */
+  public List<HeldMutation> readHeldMutations(List<String> keys) {
+    List<String> storedKeys =
+        keys.stream().filter(key -> ledger.findHeldMutation(key) != null).toList();
+    loadPages(() -> ledger.pages.findUnloadedPages(storedKeys));
+    return storedKeys.stream()
+        .map(key -> Objects.requireNonNull(ledger.findHeldMutation(key)))
+        .map(ledger.pages::resolvePlaceholder)
+        .toList();
+  }
+
+  /** Returns every held and discarded write in key order, with its operations. */
+  public List<HeldMutation> readAllHeldMutations() {
+    return readHeldMutations(
+        ledger.getHeldMutations().stream().map(held -> held.write().key()).toList());
+  }
+
+  /** Returns about the size of the pages that have {@code recordIds}, without loading them. */
+  public long countPageBytes(Collection<String> recordIds) {
+    return recordIds.stream()
+        .map(records::findPage)
+        .distinct()
+        .mapToLong(RecordPage::getBytesBound)
+        .sum();
+  }
+
+  /** Releases the unchanged pages of records and of held writes. The image must not be cached. */
+  public void unloadPages() {
+    records.getPages().forEach(RecordPage::unload);
+    ledger.pages.unloadPages();
+  }
+
   /** Loads what a handoff at feature level 1 reads. */
   public void loadAllPages() {
+    readAllHeldMutations();
     loadPages(
         () ->
             Stream.<ContentPage>concat(
@@ -234,7 +273,9 @@ public final class PatientImage {
    * can make the row very large, so it is their only copy, and the image then drops them.
    */
   byte[] encodeRow(long keyHorizonMillis, PageChanges changes) {
-    ByteWriter head = startEncoding(version);
+    ledger.foldHeldWrites(rows, changes);
+    ByteWriter head =
+        startEncoding(ledger.pages.isEmpty() ? FORMAT_VERSION : HELD_PAGES_FORMAT_VERSION, version);
     records.foldPages(changes, head);
     ledger.getKeyTable().foldKeys(keyHorizonMillis, rows, changes);
     ByteWriter row = startRow(entryCount, head.size() + ByteWriter.measureEncoding(ledger::write));
@@ -292,14 +333,14 @@ public final class PatientImage {
     }
   }
 
-  private static ByteWriter startEncoding(long version) {
-    return OUTPUT.acquireWriter(32 << 10).writeByte(FORMAT_VERSION).writeVarint(version);
+  private static ByteWriter startEncoding(int formatVersion, long version) {
+    return OUTPUT.acquireWriter(32 << 10).writeByte(formatVersion).writeVarint(version);
   }
 
   private static long readVersion(ByteReader reader) {
-    boolean isPrevious = reader.getArray()[0] == PREVIOUS_FORMAT_VERSION;
     reader.readFormatVersion(
-        "patient image", isPrevious ? PREVIOUS_FORMAT_VERSION : FORMAT_VERSION);
+        "patient image",
+        Math.clamp(reader.getArray()[0], PREVIOUS_FORMAT_VERSION, HELD_PAGES_FORMAT_VERSION));
     return reader.readVarint();
   }
 }

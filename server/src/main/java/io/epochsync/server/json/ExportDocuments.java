@@ -145,7 +145,7 @@ public final class ExportDocuments {
     }
     output.writeSymbol(']');
     output.writeName("held").writeSymbol('[');
-    for (HeldMutation held : draft.image.getLedger().getHeldMutations()) {
+    for (HeldMutation held : draft.image.readAllHeldMutations()) {
       output.writeSeparator().writeSymbol('{').writeMember("key", held.write().key());
       writeHeldWrite(held.write(), held.operations());
       output.writeSymbol('}');
