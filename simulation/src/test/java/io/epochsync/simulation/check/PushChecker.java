@@ -38,6 +38,7 @@ final class PushChecker {
     access = checkers.access();
     writes = checkers.writes();
     write = writes.getTrace(logged.mutation().key());
+    write.selectAttempt(logged);
     mutation = write.mutation;
     patient = writes.getHistory(mutation.patient());
     List<String> records = WriteChecker.listRecords(logged.mutation().operations().decode());

@@ -63,6 +63,8 @@ public final class WriteChecker {
       getHistory(mutation.patient()).writes.add(write);
     } else if (mutation.operations().getByteCount() > write.mutation.operations().getByteCount()) {
       write.mutation = mutation;
+    } else if (mutation.baseVersion() != write.mutation.baseVersion()) {
+      write.rebasedAttempts.add(mutation);
     }
   }
 

@@ -63,6 +63,9 @@ final class WriteTrace {
   /** Those of {@link #unappliedDependencies} that were applied, but unacknowledged and expired. */
   Set<String> forgottenDependencies = Set.of();
 
+  /** The later attempts with another base version, as a replay sends them. */
+  final List<Mutation> rebasedAttempts = new ArrayList<>();
+
   boolean isRejected;
 
   WriteTrace(Author author, Mutation mutation, long firstPushTime) {
@@ -73,6 +76,17 @@ final class WriteTrace {
         mutation.key().length() == UUID_LENGTH
             ? UUID.fromString(mutation.key()).getMostSignificantBits() >>> 16
             : NO_TIMESTAMP;
+  }
+
+  /** Adopts the base and {@code after} of the attempt that {@code logged} has held. */
+  void selectAttempt(LoggedWrite logged) {
+    for (Mutation attempt : rebasedAttempts) {
+      if (!logged.sources().isEmpty()
+          && attempt.baseVersion() == logged.mutation().baseVersion()
+          && attempt.baseVersion() != mutation.baseVersion()) {
+        mutation = attempt.withOperations(mutation.operations());
+      }
+    }
   }
 
   /** Returns why the write is held or discarded now, or null. */
