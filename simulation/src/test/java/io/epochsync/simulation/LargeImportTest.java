@@ -24,7 +24,7 @@ final class LargeImportTest {
   private static final int PATIENT_COUNT = 12_000;
 
   @Test
-  void readOfAPatientThatExceedsTheHeapIsRefused() {
+  void patientThatExceedsTheMemoryOfResponsesIsRead() {
     Scenario scenario = new Scenario(SMALL_HEAP);
     Operation chart = Operation.create("chart", Edit.createTextField("note", "a".repeat(2 << 20)));
     scenario.awaitResult(
@@ -47,7 +47,7 @@ final class LargeImportTest {
           }
         });
 
-    assertThat(scenario.awaitResult(outcome)).hasMessageContaining("the heap of this node permits");
+    assertThat(scenario.awaitResult(outcome)).isNull();
   }
 
   @Test

@@ -21,10 +21,14 @@ public sealed interface GatedResponse {
   /**
    * A patient as an administrator reads it.
    *
-   * @param records one {@code CREATE} operation for each record
+   * @param records one {@code CREATE} operation for each record, in at least one chunk
    */
   record Patient(
-      String patient, List<String> teams, long assignmentEpoch, long version, Operations records)
+      String patient,
+      List<String> teams,
+      long assignmentEpoch,
+      long version,
+      List<Operations> records)
       implements GatedResponse {}
 
   /** A response that is encoded already. */

@@ -2,6 +2,7 @@ package io.epochsync.cluster.data;
 
 import io.epochsync.cluster.MemoryGrant;
 import io.epochsync.cluster.MemoryPool;
+import io.epochsync.core.partition.PartitionConfig;
 import io.epochsync.core.patient.ContentSizes;
 import java.time.Duration;
 import java.util.Optional;
@@ -71,6 +72,14 @@ public record DataPlaneConfig(
         contentSizes,
         newQuotas,
         newShortage);
+  }
+
+  /**
+   * Returns the size of the writes and records that one review or release may load. It holds
+   * several copies of them.
+   */
+  public long getMaxReviewBytes() {
+    return Math.max(memory.getTotalBytes() / 9, PartitionConfig.MIN_REVIEW_BYTES);
   }
 
   /**

@@ -270,7 +270,14 @@ final class ShardDataPlane implements DataPlane {
     reportService = new NodeReportService(loop, view, cursors, router, directories, devices);
     heldWriteService =
         new HeldWrites(
-            loop, view, hashes, router, adminRouter, directories, this::createPatientRead);
+            config.getMaxReviewBytes(),
+            loop,
+            view,
+            hashes,
+            router,
+            adminRouter,
+            directories,
+            this::createPatientRead);
     exportService =
         new NodeExportService(
             loop, view, router, adminRouter, this::createExportRead, this::getOwnerExports);
@@ -316,6 +323,7 @@ final class ShardDataPlane implements DataPlane {
             router,
             builds,
             caches,
+            pageMemory,
             backlog,
             bulkLoad,
             decisions,

@@ -8,6 +8,15 @@ public sealed interface Decision {
   /** Returns the number of journal entries that the patient's copy must have for it to hold. */
   long entryCount();
 
+  /** Returns the version of the applied write that the mutation repeats, or 0. */
+  default long getDuplicateVersion() {
+    return switch (this) {
+      case Respond respond -> respond.result().version();
+      case RepeatConflicts repeat -> repeat.version();
+      default -> 0;
+    };
+  }
+
   default boolean isHold() {
     return this instanceof HoldWithBasis || this instanceof Hold;
   }
@@ -24,6 +33,12 @@ public sealed interface Decision {
 
   /** Nothing is stored, because the mutation is a duplicate or is rejected. */
   record Respond(long entryCount, MutationResult result) implements Decision {}
+
+  /**
+   * As {@link Respond} for the duplicate of {@code version}, whose {@code conflicts} are bits,
+   * because their names can exceed a log entry.
+   */
+  record RepeatConflicts(long entryCount, long version, byte[] conflicts) implements Decision {}
 
   /** The leader could not decide, so the mutation is forwarded or routed again. */
   record Skip() implements Decision {

@@ -14,6 +14,14 @@ public sealed interface ReviewStep {
   record Release(String key, Author author, Operations operations, boolean isCopy)
       implements ReviewStep {}
 
+  /**
+   * A {@link Release} that takes its operations from the held write, because those of a large
+   * release do not fit a log entry.
+   *
+   * @param recreations a bit for each update that becomes a create
+   */
+  record ReleaseStored(String key, boolean isCopy, byte[] recreations) implements ReviewStep {}
+
   /** The write stays readable. */
   record Discard(String key) implements ReviewStep {}
 

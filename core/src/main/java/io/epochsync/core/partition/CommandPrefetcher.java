@@ -23,8 +23,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Looks up what applying a command will read, so that a worker can load what is missing. Only the
- * feature levels before 3 read images.
+ * Looks up what applying a command will read, so that a worker can load what is missing. Only a
+ * large release and the feature levels before 3 read images.
  *
  * @param purges collects the record purges of the deliveries
  */
@@ -43,7 +43,7 @@ record CommandPrefetcher(
       case Command.EncodedPush push -> prefetchPush(push);
       case Command.DecidedPush decided -> prefetchPush(decided.encode());
       case Command.Review review -> prefetchPatient(review.team(), review.patient());
-      case Command.DecidedReview decided -> prefetchCommand(decided.review());
+      case Command.DecidedReview decided -> prefetchReview(decided);
       case Command.DecidedDelivery decided -> prefetchCommand(decided.deliver());
       case Command.ResolveHeld resolve ->
           prefetchHome(
@@ -94,6 +94,16 @@ record CommandPrefetcher(
           Command.SetLateNotes _,
           Command.TruncateExport _,
           Command.Truncate _ -> {}
+    }
+  }
+
+  private void prefetchReview(Command.DecidedReview decided) {
+    Command.Review review = decided.review();
+    List<String> keys = StoredReleases.listKeys(decided.steps());
+    if (keys.isEmpty()) {
+      prefetchCommand(review);
+    } else {
+      prefetchHome(review.team(), review.patient(), image -> image.readHeldMutations(keys));
     }
   }
 

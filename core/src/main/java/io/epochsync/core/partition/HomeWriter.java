@@ -75,7 +75,7 @@ public record HomeWriter(
           createHold(copy, version, lastHeldAtMillis, mutation, hold.reason(), hold.basis());
       case Decision.Hold hold ->
           createHold(copy, version, lastHeldAtMillis, mutation, hold.reason(), null);
-      case Decision.Respond _, Decision.Skip _ -> null;
+      case Decision.Respond _, Decision.RepeatConflicts _, Decision.Skip _ -> null;
     };
   }
 
@@ -86,7 +86,13 @@ public record HomeWriter(
         createEntry(
             copy, copy.getVersion(), copy.getHeldTotals().lastHeldAtMillis(), mutation, decision);
     MutationResult result;
-    if (entry == null) {
+    if (decision instanceof Decision.RepeatConflicts repeat) {
+      Operations operations =
+          mutation.operations().excludeRecords(copy.findPurgedRecords(mutation.operations()));
+      result =
+          MutationResult.applied(
+              repeat.version(), true, ConflictBits.listConflicts(operations, repeat.conflicts()));
+    } else if (entry == null) {
       result = ((Decision.Respond) decision).result();
     } else if (entry.held() != null) {
       copy.appendEntry(entry);

@@ -206,7 +206,7 @@ final class PushDecider {
     private boolean needsImageLater(Candidate candidate, Decision decision, boolean followsHold) {
       HomeWriter home = Objects.requireNonNull(writer);
       boolean isExpiringDuplicate =
-          decision instanceof Decision.Respond
+          (decision instanceof Decision.Respond || decision instanceof Decision.RepeatConflicts)
               && candidate.hashed.keyMillis()
                   < home.timeMillis() - IdempotencyKeys.RETENTION_MILLIS;
       return isExpiringDuplicate
@@ -243,10 +243,10 @@ final class PushDecider {
           skippedCopies.add(copy);
           continue;
         }
-        if (decision instanceof Decision.Respond respond && respond.result().version() > 0) {
+        if (decision.getDuplicateVersion() > 0) {
           duplicateVersions.put(
               new PatientKey(candidate.mutation.patient(), candidate.mutation.key()),
-              respond.result().version());
+              decision.getDuplicateVersion());
         }
         WriteView view = copy.getView();
         JournalEntry entry =

@@ -11,16 +11,20 @@ import io.epochsync.core.patient.SeenVersions;
 import io.epochsync.protocol.Mutation;
 import io.epochsync.protocol.MutationResult;
 import io.epochsync.protocol.Operations;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the release of whole groups of held writes would do. Reviews show it, and releases carry it
@@ -58,6 +62,52 @@ public record ReleasePlan(
   public static ReleasePlan create(PatientImage image, List<String> keys, Hashes hashes) {
     HeldGroups groups = new HeldGroups(image.getLedger());
     return create(image, groups, groups.listGroups(keys), hashes);
+  }
+
+  /**
+   * Returns about the size of the writes and records that a plan of {@code keys} loads. It loads
+   * none of them.
+   */
+  public static long countInputBytes(PatientImage image, List<String> keys) {
+    return countWriteInputBytes(image, new HeldGroups(image.getLedger()).listGroups(keys));
+  }
+
+  static long countWriteInputBytes(PatientImage image, List<HeldMutation> writes) {
+    return writes.stream().mapToLong(held -> held.write().byteCount()).sum()
+        + image.countPageBytes(
+            writes.stream().flatMap(held -> listRecords(held).stream()).toList());
+  }
+
+  /** Returns why a plan with {@code inputBytes} exceeds {@code maxBytes}, or null if it fits. */
+  public static @Nullable String findExceededLimit(long inputBytes, long maxBytes) {
+    return inputBytes <= maxBytes
+        ? null
+        : "the groups and their records have %d bytes, and the heap of this node permits %d at once"
+            .formatted(inputBytes, maxBytes);
+  }
+
+  /**
+   * Passes the steps of the groups of {@code keys} to {@code visitor}, in plans of at most {@code
+   * maxBytes}. It omits a larger group. The image must not be cached.
+   */
+  public static void visitSteps(
+      PatientImage image, List<String> keys, long maxBytes, Hashes hashes, Consumer<Step> visitor) {
+    HeldGroups groups = new HeldGroups(image.getLedger());
+    Set<String> visitedKeys = new HashSet<>();
+    Deque<List<String>> parts = new ArrayDeque<>(List.of(keys));
+    while (!parts.isEmpty()) {
+      List<String> part = parts.pop().stream().filter(key -> !visitedKeys.contains(key)).toList();
+      List<HeldMutation> writes = groups.listGroups(part);
+      if (countWriteInputBytes(image, writes) <= maxBytes) {
+        create(image, groups, writes, hashes).steps.forEach(visitor);
+        image.unloadPages();
+      } else if (part.size() > 1) {
+        parts.push(part.subList(part.size() / 2, part.size()));
+        parts.push(part.subList(0, part.size() / 2));
+        continue;
+      }
+      writes.forEach(held -> visitedKeys.add(held.write().key()));
+    }
   }
 
   /** Plans {@code writes}, which are whole {@code groups} in order. It can miss. */

@@ -17,18 +17,20 @@ import io.epochsync.protocol.Operations;
 import java.util.List;
 import java.util.Objects;
 
-/** Stores the steps of one review in a home, without reading its content. */
+/** Stores the steps of one review in a home. Only a large release reads its content. */
 public record ReviewApplier(
     Partition partition, Team team, PatientCopy copy, String actor, long timeMillis) {
   /** Applies {@code steps}, after which the home has the totals {@code held}. */
   public void applySteps(List<ReviewStep> steps, HeldTotals held) {
     boolean hasReleased = false;
-    for (ReviewStep step : steps) {
+    for (ReviewStep step : StoredReleases.expandSteps(copy, steps, actor)) {
       switch (step) {
         case ReviewStep.Release release -> {
           applyRelease(release);
           hasReleased = true;
         }
+        case ReviewStep.ReleaseStored stored ->
+            throw new IllegalStateException("the release of " + stored.key() + " was not expanded");
         case ReviewStep.Discard(String key) -> discardWrite(key);
         case ReviewStep.Refuse(String key, long callId) ->
             copy.appendEntry(JournalEntry.ofRefusal(key, copy.getVersion(), callId));

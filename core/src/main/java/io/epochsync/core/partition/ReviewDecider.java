@@ -4,7 +4,6 @@ import io.epochsync.core.command.Command;
 import io.epochsync.core.command.ReviewStep;
 import io.epochsync.core.command.WriteOutcome;
 import io.epochsync.core.model.Author;
-import io.epochsync.core.model.Hashes;
 import io.epochsync.core.patient.ConflictFinder;
 import io.epochsync.core.patient.HeldMutation;
 import io.epochsync.core.patient.HeldTotals;
@@ -34,6 +33,11 @@ public final class ReviewDecider {
 
   /** Stands for the device of a released write, whose own device has not seen it in the chart. */
   private static final String RELEASE_DEVICE = "~";
+
+  /** A refusal lists this many conflicts or missing keys, so that it fits a log entry. */
+  private static final int MAX_LISTED_CAUSES = 1000;
+
+  private static final int MAX_LOGGED_KEY_COUNT = 10_000;
 
   private final PatientImage image;
   private final long keyHorizonMillis;
@@ -72,18 +76,32 @@ public final class ReviewDecider {
     } else {
       switch (review.action()) {
         case RELEASE, COPY, RELEASE_WITHOUT_CONFLICTS, COPY_WITHOUT_CONFLICTS ->
-            decider.releaseGroups(review, partition.config.hashes());
+            decider.releaseGroups(review, partition.config);
         case DISCARD -> decider.discardWrites(review.keys());
         case WITHDRAW -> decider.withdrawWrites(review.keys(), review.actor());
       }
     }
     return new Command.DecidedReview(
-        review,
+        omitManyKeys(review),
         partition.createPrecondition(home),
         home.getAssignment().epoch(),
-        decider.steps,
+        StoredReleases.compactSteps(decider.image, decider.steps),
         decider.countRemainingWrites(true),
         decider.listOutcomes(review.keys(), review.action().isCopy()));
+  }
+
+  /** The steps have the keys too, and applying the review needs only their number. */
+  private static Command.Review omitManyKeys(Command.Review review) {
+    int keyCount = review.keys().size();
+    return new Command.Review(
+        review.team(),
+        review.patient(),
+        review.action(),
+        keyCount > MAX_LOGGED_KEY_COUNT ? Collections.nCopies(keyCount, "") : review.keys(),
+        review.reviewedVersion(),
+        review.actor(),
+        review.reviewerTeams(),
+        review.callId());
   }
 
   static String createCopyKey(String key) {
@@ -192,34 +210,52 @@ public final class ReviewDecider {
     }
   }
 
-  private void releaseGroups(Command.Review review, Hashes hashes) {
+  private void releaseGroups(Command.Review review, PartitionConfig config) {
     boolean isCopy = review.action().isCopy();
     HeldGroups groups = new HeldGroups(image.getLedger());
     List<HeldMutation> writes = groups.listGroups(review.keys());
-    List<ReleasePlan.Step> plan = ReleasePlan.create(image, groups, writes, hashes).steps();
     Set<String> keys = new HashSet<>(review.keys());
     List<String> missingKeys =
-        plan.stream().map(ReleasePlan.Step::getKey).filter(key -> !keys.contains(key)).toList();
-    if (missingKeys.isEmpty()) {
-      addRefusals(plan, review);
-    } else {
+        writes.stream()
+            .map(held -> held.write().key())
+            .filter(key -> !keys.contains(key))
+            .limit(MAX_LISTED_CAUSES)
+            .toList();
+    String exceededLimit =
+        ReleasePlan.findExceededLimit(
+            ReleasePlan.countWriteInputBytes(image, writes), config.maxReviewBytes());
+    List<ReleasePlan.Step> plan = List.of();
+    if (!missingKeys.isEmpty()) {
       setOutcome(review.keys().getFirst(), new WriteOutcome.Incomplete(missingKeys));
+    } else if (exceededLimit != null) {
+      setOutcome(
+          writes.getFirst().write().key(),
+          new WriteOutcome.Decided(MutationResult.refused(Reason.TOO_LARGE, exceededLimit)));
+    } else {
+      plan = ReleasePlan.create(image, groups, writes, config.hashes()).steps();
+      addRefusals(plan, review);
     }
     boolean isRefused =
         !outcomes.isEmpty()
             || isReviewOutdated(review.reviewedVersion(), writes)
             || !keys.stream().allMatch(key -> isUndecided(key) || hasOutcome(key, isCopy, null));
-    if (admitCall(review.callId(), writes, isRefused) && !plan.isEmpty()) {
-      addReleases(plan.stream().map(step -> createRelease(step, review.actor())).toList());
+    List<HeldMutation> namedWrites =
+        writes.stream().filter(held -> keys.contains(held.write().key())).toList();
+    if (admitCall(review.callId(), namedWrites, isRefused) && !plan.isEmpty()) {
+      addReleases(
+          plan.stream()
+              .map(
+                  step ->
+                      createRelease(step.held(), step.operations(), step.isCopy(), review.actor()))
+              .toList());
     }
   }
 
-  private static ReviewStep.Release createRelease(ReleasePlan.Step step, String actor) {
+  static ReviewStep.Release createRelease(
+      HeldMutation held, Operations operations, boolean isCopy, String actor) {
     Author author =
-        step.isCopy()
-            ? new Author(actor, "")
-            : new Author(step.held().write().author().user(), RELEASE_DEVICE);
-    return new ReviewStep.Release(step.getKey(), author, step.operations(), step.isCopy());
+        isCopy ? new Author(actor, "") : new Author(held.write().author().user(), RELEASE_DEVICE);
+    return new ReviewStep.Release(held.write().key(), author, operations, isCopy);
   }
 
   /**
@@ -240,8 +276,11 @@ public final class ReviewDecider {
   private void addRefusals(List<ReleasePlan.Step> plan, Command.Review review) {
     boolean isCopy = review.action().isCopy();
     boolean needsCopy = plan.stream().anyMatch(ReleasePlan.Step::isCopy);
+    int remainingCount = MAX_LISTED_CAUSES;
     for (ReleasePlan.Step step : plan) {
-      List<Conflict> conflicts = listBlockingConflicts(step, review);
+      List<Conflict> conflicts =
+          listBlockingConflicts(step, review).stream().limit(remainingCount).toList();
+      remainingCount -= conflicts.size();
       if (needsCopy != isCopy && step.isCopy() == needsCopy) {
         setOutcome(
             step.getKey(),

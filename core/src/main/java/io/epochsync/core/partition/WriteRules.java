@@ -321,9 +321,13 @@ public final class WriteRules {
 
   public static Decision describeRepeat(
       WriteView view, KeyOutcome previous, Operations operations, boolean hasSameContent) {
-    return hasSameContent
-        ? new Decision.Respond(view.getEntryCount(), previous.toResult(operations))
-        : refuseMutation(view, Reason.KEY_REUSED, null);
+    if (!hasSameContent) {
+      return refuseMutation(view, Reason.KEY_REUSED, null);
+    }
+    return previous.refusal() == null && previous.conflicts().length > 0
+        ? new Decision.RepeatConflicts(
+            view.getEntryCount(), previous.version(), previous.conflicts())
+        : new Decision.Respond(view.getEntryCount(), previous.toResult(operations));
   }
 
   public static Decision refuseMutation(WriteView view, Reason reason, @Nullable String detail) {

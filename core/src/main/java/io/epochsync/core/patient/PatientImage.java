@@ -230,7 +230,7 @@ public final class PatientImage {
   }
 
   /** Returns every held and discarded write in key order, with its operations. */
-  public List<HeldMutation> readAllHeldMutations() {
+  List<HeldMutation> readAllHeldMutations() {
     return readHeldMutations(
         ledger.getHeldMutations().stream().map(held -> held.write().key()).toList());
   }

@@ -3,6 +3,7 @@ package io.epochsync.core.patient;
 import io.epochsync.core.model.Hashes;
 import io.epochsync.protocol.ByteReader;
 import io.epochsync.protocol.ByteWriter;
+import io.epochsync.protocol.Limits;
 import io.epochsync.protocol.OperationScanner;
 import io.epochsync.protocol.Operations;
 import io.epochsync.protocol.RecordContent;
@@ -195,6 +196,17 @@ public final class RecordSet {
   /** It can throw {@link OutdatedImageException}, and must not run on the state thread. */
   public Operations encodeAll() {
     return encodeChunk("", Long.MAX_VALUE).records();
+  }
+
+  /** As {@link #encodeAll}, in chunks, so that it needs little more memory than its result. */
+  public List<Operations> encodeChunks() {
+    List<Operations> chunks = new ArrayList<>();
+    for (String after = ""; after != null; ) {
+      Chunk chunk = encodeChunk(after, Limits.DEFAULT_PAGE_BYTES);
+      chunks.add(chunk.records);
+      after = chunk.resumeAfter;
+    }
+    return chunks;
   }
 
   /**

@@ -52,7 +52,7 @@ final class HeldPageTest {
     home = SOUTH;
     cluster.assignPatient("p1", home);
 
-    assertThat(restartAndLoadImage().readAllHeldMutations())
+    assertThat(restartAndLoadImage().readHeldMutations(List.of("discarded", "held")))
         .extracting(HeldMutation::operations)
         .containsExactly(createUpdates("discarded"), createUpdates("held"));
     cluster.resolveHeldWrite(home, "p1", "held", true);

@@ -98,17 +98,17 @@ public final class Documents {
     return output.writeSymbol(']').writeSymbol('}').toByteArray();
   }
 
-  public static byte[] encodePatient(GatedResponse.Patient patient) {
-    JsonOutput output =
-        openObject(
-                createObject()
-                    .put("patient", patient.patient())
-                    .putPOJO("teams", patient.teams())
-                    .put("assignmentEpoch", patient.assignmentEpoch())
-                    .put("version", patient.version()))
-            .writeName("records");
-    EventWriter.writeRecords(output, patient.records());
-    return output.writeSymbol('}').toByteArray();
+  /** Returns the text before the first record of {@code patient}. */
+  static byte[] encodePatientStart(GatedResponse.Patient patient) {
+    return openObject(
+            createObject()
+                .put("patient", patient.patient())
+                .putPOJO("teams", patient.teams())
+                .put("assignmentEpoch", patient.assignmentEpoch())
+                .put("version", patient.version()))
+        .writeName("records")
+        .writeSymbol('[')
+        .toByteArray();
   }
 
   /** Returns the text of {@code object} without its closing brace. */

@@ -145,7 +145,14 @@ public final class ExportDocuments {
     }
     output.writeSymbol(']');
     output.writeName("held").writeSymbol('[');
-    for (HeldMutation held : draft.image.readAllHeldMutations()) {
+    long loadedBytes = 0;
+    for (HeldMutation stored : draft.image.getLedger().getHeldMutations()) {
+      HeldMutation held = draft.image.readHeldMutations(List.of(stored.write().key())).getFirst();
+      loadedBytes += held.operations().getByteCount();
+      if (loadedBytes > Limits.DEFAULT_PAGE_BYTES) {
+        draft.image.unloadPages();
+        loadedBytes = 0;
+      }
       output.writeSeparator().writeSymbol('{').writeMember("key", held.write().key());
       writeHeldWrite(held.write(), held.operations());
       output.writeSymbol('}');

@@ -2,6 +2,7 @@ package io.epochsync.server.json;
 
 import io.epochsync.cluster.api.GatedResponse;
 import io.epochsync.cluster.api.PageFrame;
+import io.epochsync.protocol.Operations;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -24,6 +25,7 @@ public final class GatedJson {
   private final Deque<ByteBuffer> buffers = new ArrayDeque<>();
 
   private int nextFrameIndex;
+  private int nextChunkIndex;
   private boolean hasEncodedEvent;
   private boolean hasEncodedEnd;
 
@@ -53,7 +55,7 @@ public final class GatedJson {
     switch (response) {
       case GatedResponse.Frames page -> encodeFrames(page.frames());
       case GatedResponse.Document document -> addEnd(document.body());
-      case GatedResponse.Patient patient -> addEnd(Documents.encodePatient(patient));
+      case GatedResponse.Patient patient -> encodeRecords(patient);
       case GatedResponse.HeldWrite heldWrite -> addEnd(HeldDocuments.encodeWrite(heldWrite));
     }
   }
@@ -91,6 +93,20 @@ public final class GatedJson {
     }
     if (nextFrameIndex == frames.size() - 1) {
       addEnd(EventWriter.encodePageEnd(frames.getLast().toFrame()));
+    }
+  }
+
+  private void encodeRecords(GatedResponse.Patient patient) {
+    buffers.add(
+        ByteBuffer.wrap(
+            nextChunkIndex == 0 ? Documents.encodePatientStart(patient) : new byte[] {','}));
+    Operations records = patient.records().get(nextChunkIndex++);
+    JsonOutput output = new JsonOutput(records.getByteCount() * 5 / 4 + 64);
+    EventWriter.writeRecordElements(output, records);
+    if (nextChunkIndex == patient.records().size()) {
+      addEnd(output.writeSymbol(']').writeSymbol('}').toByteArray());
+    } else {
+      buffers.add(ByteBuffer.wrap(output.toByteArray()));
     }
   }
 

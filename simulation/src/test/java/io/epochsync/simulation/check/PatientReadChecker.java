@@ -21,15 +21,18 @@ record PatientReadChecker(Checkers checkers, String patient, long requestTime)
     FenceChecker fence = new FenceChecker(checkers, this);
     if (response instanceof GatedResponse.Patient state) {
       long version = state.version();
+      Operations records =
+          Operations.encode(
+              state.records().stream().flatMap(chunk -> chunk.decode().stream()).toList());
       new ContentChecker(checkers, this)
-          .checkState(new Event.State(patient, version, true, true, version, state.records()));
+          .checkState(new Event.State(patient, version, true, true, version, records));
       checkers
           .violations()
           .require(
               version >= checkers.writes().getVersionAcknowledgedBefore(patient, requestTime),
               "I3: a read lacks an acknowledged write",
               this);
-      fence.addPatientData(patient, state.records());
+      fence.addPatientData(patient, records);
     } else {
       GatedResponse.HeldWrite held = (GatedResponse.HeldWrite) response;
       checkReview(checkers.writes().getTrace(held.summary().key()), held);

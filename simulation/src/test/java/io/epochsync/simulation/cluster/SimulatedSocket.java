@@ -8,6 +8,7 @@ import io.epochsync.consensus.simulated.Scheduler;
 import io.epochsync.consensus.simulated.SimulatedEventLoop;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.Frame;
+import io.epochsync.protocol.Operations;
 import io.epochsync.simulation.check.Checkers;
 import io.epochsync.simulation.check.FenceChecker;
 import io.epochsync.simulation.check.ResponseChecker;
@@ -69,7 +70,8 @@ public final class SimulatedSocket implements ResponseChannel {
             case GatedResponse.Frames page ->
                 page.frames().stream().mapToInt(PageFrame::getByteCount).sum();
             case GatedResponse.Document document -> document.body().length;
-            case GatedResponse.Patient patient -> patient.records().getByteCount();
+            case GatedResponse.Patient patient ->
+                patient.records().stream().mapToInt(Operations::getByteCount).sum();
             case GatedResponse.HeldWrite write -> write.review().held().operations().getByteCount();
           };
     }

@@ -5,17 +5,20 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.epochsync.cluster.RpcTypes;
 import io.epochsync.cluster.api.HeldWriteService.AwaitingList;
 import io.epochsync.cluster.api.HeldWriteService.AwaitingWrite;
+import io.epochsync.cluster.data.fence.PageMemory;
 import io.epochsync.cluster.data.replica.PartitionReplica;
 import io.epochsync.cluster.data.routing.Directories;
 import io.epochsync.cluster.data.routing.PartitionCall;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.core.model.Hashes;
+import io.epochsync.core.partition.PartitionConfig;
 import io.epochsync.core.partition.ReleasePlan;
 import io.epochsync.core.patient.ConflictFinder;
 import io.epochsync.core.patient.ContentSnapshot;
 import io.epochsync.core.patient.HeldWrite;
 import io.epochsync.core.patient.PatientCopy;
 import io.epochsync.core.patient.PatientImage;
+import io.epochsync.core.store.Store;
 import io.epochsync.protocol.MutationResult.Conflict;
 import io.epochsync.protocol.OperationScanner;
 import java.util.HashMap;
@@ -25,6 +28,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +41,12 @@ public final class AwaitingWrites {
           RpcTypes.LIST_AWAITING_WRITES, Query.class, Answer.class, AwaitingWrites::listAtHome);
 
   private static final int MAX_LISTED_WRITES = 1000;
+  private static final int MAX_CONFLICTS_PER_WRITE = 100;
+  private static final long MAX_PLAN_BYTES = PartitionConfig.MIN_REVIEW_BYTES;
+
+  /** A plan holds about this many copies of its input. */
+  private static final int PLAN_COPY_COUNT = 4;
+
   private static final Answer MOVING = new Answer(null);
 
   record Query(String home, String patient, String user) {}
@@ -68,16 +78,26 @@ public final class AwaitingWrites {
               if (!copy.getHeldTotals().hasWrites(false)) {
                 return completedFuture(new Answer(new AwaitingList(List.of(), 0)));
               }
-              ContentSnapshot snapshot = copy.createSnapshot();
               Hashes hashes = replica.getState().getHashes();
-              return replica.store.runJob(
-                  EventLoop.Priority.READ,
+              ContentSnapshot snapshot = copy.createSnapshot();
+              Function<Store, Answer> job =
                   store ->
                       new Answer(
                           snapshot.readImage(
                               store,
                               PatientImage.Scope.RECORDS_AND_LEDGER,
-                              image -> describeWrites(image, query, hashes))));
+                              image -> describeWrites(image, query, hashes)));
+              long inputBytes =
+                  Math.min(copy.getRecordBytesBound() + copy.getHeldBytes(), MAX_PLAN_BYTES);
+              return replica
+                  .pageMemory
+                  .reserve(new PageMemory.Demand(PLAN_COPY_COUNT * inputBytes, 0))
+                  .thenCompose(
+                      memory ->
+                          replica
+                              .store
+                              .runJob(EventLoop.Priority.READ, job)
+                              .whenComplete((_, _) -> memory.release()));
             });
   }
 
@@ -91,11 +111,16 @@ public final class AwaitingWrites {
             .map(HeldWrite::key)
             .toList();
     Map<String, List<Conflict>> conflictsByKey = new HashMap<>();
-    for (ReleasePlan.Step step : ReleasePlan.create(image, ownKeys, hashes).steps()) {
-      if (step.held().write().author().user().equals(query.user)) {
-        conflictsByKey.put(step.getKey(), listOwnConflicts(step));
-      }
-    }
+    ReleasePlan.visitSteps(
+        image,
+        ownKeys,
+        MAX_PLAN_BYTES,
+        hashes,
+        step -> {
+          if (step.held().write().author().user().equals(query.user)) {
+            conflictsByKey.put(step.getKey(), listOwnConflicts(step));
+          }
+        });
     return new AwaitingList(
         listed.stream()
             .map(
@@ -121,6 +146,7 @@ public final class AwaitingWrites {
             conflict ->
                 namedFields.contains(conflict) ? conflict : new Conflict(conflict.record(), null))
         .distinct()
+        .limit(MAX_CONFLICTS_PER_WRITE)
         .toList();
   }
 }

@@ -29,6 +29,7 @@ import io.epochsync.core.model.Hashes;
 import io.epochsync.core.model.TeamRef;
 import io.epochsync.core.partition.HeldReview;
 import io.epochsync.core.partition.Partition;
+import io.epochsync.core.partition.ReleasePlan;
 import io.epochsync.core.patient.Assignment;
 import io.epochsync.core.patient.HeldMutation;
 import io.epochsync.core.patient.PatientImage;
@@ -51,6 +52,7 @@ public final class HeldWrites implements HeldWriteService {
       PartitionCall.createQuery(
           RpcTypes.READ_REVIEW_ACCESS, Target.class, Access.class, HeldWrites::readAccess);
 
+  private final long maxReviewBytes;
   private final EventLoop loop;
   private final ClusterView view;
   private final Hashes hashes;
@@ -68,6 +70,7 @@ public final class HeldWrites implements HeldWriteService {
   record Access(List<String> teams, long assignmentEpoch, @Nullable TeamRef admissionTeam) {}
 
   public HeldWrites(
+      long maxReviewBytes,
       EventLoop loop,
       ClusterView view,
       Hashes hashes,
@@ -75,6 +78,7 @@ public final class HeldWrites implements HeldWriteService {
       AdminRouter adminRouter,
       Directories directories,
       PatientRead.Factory patientReads) {
+    this.maxReviewBytes = maxReviewBytes;
     this.loop = loop;
     this.view = view;
     this.hashes = hashes;
@@ -400,6 +404,13 @@ public final class HeldWrites implements HeldWriteService {
     HeldMutation held = image.getLedger().findHeldMutation(key);
     if (held == null) {
       throw createNotFound(patient, key);
+    }
+    String exceededLimit =
+        ReleasePlan.findExceededLimit(
+            ReleasePlan.countInputBytes(image, List.of(key)), maxReviewBytes);
+    if (exceededLimit != null) {
+      throw new ApiException(
+          ErrorCode.TOO_LARGE, "held write " + key + " cannot be reviewed: " + exceededLimit);
     }
     return new GatedResponse.HeldWrite(
         HeldWriteListing.summarizeWrite(patient, held.write(), admissionTeam),

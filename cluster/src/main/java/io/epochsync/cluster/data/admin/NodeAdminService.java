@@ -253,7 +253,7 @@ public final class NodeAdminService implements AdminService {
                     assignment.getTeamNames(),
                     assignment.epoch(),
                     image.getVersion(),
-                    image.getRecords().encodeAll()))
+                    image.getRecords().encodeChunks()))
         .start();
   }
 

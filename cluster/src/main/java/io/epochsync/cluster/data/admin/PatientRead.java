@@ -26,7 +26,6 @@ import io.epochsync.core.store.Store;
 import io.epochsync.core.team.SizeEstimator;
 import io.epochsync.core.team.Team;
 import io.epochsync.protocol.ApiException;
-import io.epochsync.protocol.ErrorCode;
 import io.epochsync.protocol.Limits;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -37,9 +36,6 @@ import java.util.function.IntFunction;
  * An administrator's read of record data, from a replica of the patient's home through its gate.
  */
 public final class PatientRead implements GatedTransmission.Sender {
-  /** A read holds about three copies of the patient, which must fit a third of the pool. */
-  private static final int POOL_TO_PATIENT_RATIO = 9;
-
   private final Shard shard;
   private final EventLoop loop;
   private final DataPlaneConfig config;
@@ -179,25 +175,13 @@ public final class PatientRead implements GatedTransmission.Sender {
         : response;
   }
 
-  /** The response holds the whole patient, so a large one waits for its memory, or is refused. */
+  /** A response holds all records once, or else one review. Its text is encoded in parts. */
   private CompletableFuture<PageMemory.Reservation> reserveMemory(PatientCopy copy) {
-    long byteCount =
-        Math.min(copy.getRecordBytesBound(), Limits.MAX_PATIENT_BYTES) + copy.getHeldBytes();
-    long maxBytes = config.memory().getTotalBytes() / POOL_TO_PATIENT_RATIO;
-    if (byteCount <= Math.max(maxBytes, Limits.DEFAULT_PAGE_BYTES)) {
-      return pageMemory.reserve(
-          new PageMemory.Demand(byteCount, SizeEstimator.JSON.estimateBytes(byteCount, 1)));
-    }
-    return CompletableFuture.failedFuture(
-        new ApiException(
-            ErrorCode.OVERLOADED,
-            "patient "
-                + patient
-                + " has up to "
-                + byteCount
-                + " bytes, and the heap of this node permits reading "
-                + maxBytes
-                + " at once"));
+    long recordBytes = Math.min(copy.getRecordBytesBound(), Limits.MAX_PATIENT_BYTES);
+    long reviewBytes = Math.min(recordBytes + copy.getHeldBytes(), config.getMaxReviewBytes());
+    return pageMemory.reserve(
+        new PageMemory.Demand(
+            Math.max(recordBytes, reviewBytes), SizeEstimator.JSON.estimateBytes(reviewBytes, 1)));
   }
 
   /** Returns a completed future, because an exception on a worker would stop the node. */

@@ -271,7 +271,8 @@ public final class PageMemory {
     return switch (response) {
       case GatedResponse.Frames page -> page.frames().stream().map(PageFrame::payload).toList();
       case GatedResponse.Document document -> List.of(Payload.wrap(document.body()));
-      case GatedResponse.Patient patient -> List.of(Payload.wrap(patient.records().getBytes()));
+      case GatedResponse.Patient patient ->
+          patient.records().stream().map(Operations::getBytes).map(Payload::wrap).toList();
       case GatedResponse.HeldWrite held ->
           held.review().listRecordData().stream()
               .map(Operations::getBytes)

@@ -9,6 +9,7 @@ import io.epochsync.cluster.data.DataPlaneConfig;
 import io.epochsync.cluster.data.DecisionCounter;
 import io.epochsync.cluster.data.erasure.ShardEraser;
 import io.epochsync.cluster.data.fence.LeaseHolder;
+import io.epochsync.cluster.data.fence.PageMemory;
 import io.epochsync.cluster.data.fence.SendGate;
 import io.epochsync.cluster.data.routing.PartitionRouter;
 import io.epochsync.cluster.data.sync.SharedBuilds;
@@ -44,6 +45,7 @@ public final class PartitionReplica implements DataPlane.Replica, PartitionListe
   public final InboxWaiters inboxWaiters;
   public final LeaseHolder leases;
   public final SendGate gate;
+  public final PageMemory pageMemory;
   public final TeamWatchers watchers;
 
   private final ClusterView view;
@@ -67,6 +69,7 @@ public final class PartitionReplica implements DataPlane.Replica, PartitionListe
       PartitionRouter router,
       SharedBuilds builds,
       StateCaches caches,
+      PageMemory pageMemory,
       CheckpointBacklog backlog,
       BulkLoad bulkLoad,
       DecisionCounter decisions,
@@ -78,6 +81,7 @@ public final class PartitionReplica implements DataPlane.Replica, PartitionListe
     this.view = view;
     this.replicas = replicas;
     this.builds = builds;
+    this.pageMemory = pageMemory;
     this.eraser = eraser;
     this.leaderFactory = leaderFactory;
     this.partition = partition;

@@ -147,7 +147,11 @@ public final class PartitionStateMachine implements ReplicatedStateMachine {
   public CompletableFuture<Void> loadState() {
     PartitionConfig partitionConfig =
         new PartitionConfig(
-            replica.partition, view.getPartitionCount(), hashes, config.contentSizes());
+            replica.partition,
+            view.getPartitionCount(),
+            hashes,
+            config.contentSizes(),
+            config.getMaxReviewBytes());
     BuildCache cache = builds.createView(replica);
     return store
         .runJob(

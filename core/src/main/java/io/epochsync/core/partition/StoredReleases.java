@@ -1,0 +1,89 @@
+package io.epochsync.core.partition;
+
+import io.epochsync.core.command.ReviewStep;
+import io.epochsync.core.patient.HeldMutation;
+import io.epochsync.core.patient.PatientCopy;
+import io.epochsync.core.patient.PatientImage;
+import io.epochsync.protocol.Operation;
+import io.epochsync.protocol.OperationScanner;
+import io.epochsync.protocol.Operations;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+
+/** Converts the steps of a large release to {@link ReviewStep.ReleaseStored}, and back. */
+final class StoredReleases {
+  /** Up to this size the log has the operations, so that a follower loads nothing. */
+  private static final long MAX_LOGGED_BYTES = 4 << 20;
+
+  private StoredReleases() {}
+
+  /** Returns the form in which a leader logs {@code steps}, whose writes are loaded. */
+  static List<ReviewStep> compactSteps(PatientImage image, List<ReviewStep> steps) {
+    if (steps.stream().mapToLong(StoredReleases::countBytes).sum() <= MAX_LOGGED_BYTES) {
+      return steps;
+    }
+    return steps.stream()
+        .map(
+            step -> step instanceof ReviewStep.Release release ? compactStep(image, release) : step)
+        .toList();
+  }
+
+  /** Returns the keys of the writes that {@link #expandSteps} reads. */
+  static List<String> listKeys(List<ReviewStep> steps) {
+    return steps.stream()
+        .filter(step -> step instanceof ReviewStep.ReleaseStored)
+        .map(ReviewStep::key)
+        .toList();
+  }
+
+  /** Reverses {@link #compactSteps} for a review of {@code actor}, before any step is applied. */
+  static List<ReviewStep> expandSteps(PatientCopy home, List<ReviewStep> steps, String actor) {
+    List<String> keys = listKeys(steps);
+    if (keys.isEmpty()) {
+      return steps;
+    }
+    var writes = home.getImage().readHeldMutations(keys).iterator();
+    List<ReviewStep> expanded = new ArrayList<>();
+    for (ReviewStep step : steps) {
+      expanded.add(
+          step instanceof ReviewStep.ReleaseStored stored
+              ? expandStep(stored, writes.next(), actor)
+              : step);
+    }
+    return expanded;
+  }
+
+  private static long countBytes(ReviewStep step) {
+    return step instanceof ReviewStep.Release release
+        ? release.key().length()
+            + release.author().user().length()
+            + release.operations().getByteCount()
+        : 0;
+  }
+
+  private static ReviewStep compactStep(PatientImage image, ReviewStep.Release release) {
+    OperationScanner held =
+        image.readHeldMutations(List.of(release.key())).getFirst().operations().scan();
+    OperationScanner applied = release.operations().scan();
+    BitSet recreations = new BitSet();
+    for (int index = 0; held.nextOperation() && applied.nextOperation(); index++) {
+      recreations.set(index, held.getKind() != applied.getKind());
+    }
+    return new ReviewStep.ReleaseStored(release.key(), release.isCopy(), recreations.toByteArray());
+  }
+
+  private static ReviewStep expandStep(
+      ReviewStep.ReleaseStored stored, HeldMutation held, String actor) {
+    BitSet recreations = BitSet.valueOf(stored.recreations());
+    List<Operation> operations = new ArrayList<>();
+    for (Operation operation : held.operations().decode()) {
+      operations.add(
+          recreations.get(operations.size())
+              ? new Operation(
+                  Operation.Kind.CREATE, operation.record(), operation.set(), operation.unset())
+              : operation);
+    }
+    return ReviewDecider.createRelease(held, Operations.encode(operations), stored.isCopy(), actor);
+  }
+}

@@ -1,0 +1,173 @@
+package io.epochsync.core.partition;
+
+import static io.epochsync.core.testing.TestCluster.NORTH;
+import static io.epochsync.core.testing.TestCluster.NURSE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochsync.core.command.Authority;
+import io.epochsync.core.command.Command;
+import io.epochsync.core.command.Command.Review.Action;
+import io.epochsync.core.command.CommandResult;
+import io.epochsync.core.command.WriteOutcome;
+import io.epochsync.core.patient.PatientImage;
+import io.epochsync.core.testing.TestCluster;
+import io.epochsync.core.testing.TestReplica;
+import io.epochsync.protocol.Dependency;
+import io.epochsync.protocol.Field;
+import io.epochsync.protocol.Mutation;
+import io.epochsync.protocol.MutationResult;
+import io.epochsync.protocol.MutationResult.Reason;
+import io.epochsync.protocol.Operation;
+import io.epochsync.protocol.Operations;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Decisions whose content exceeds a log entry, or the memory of one review. */
+final class LargeReviewTest {
+  private static final Field PHOTO = TestCluster.createField("jpeg", "x".repeat(1_000_000));
+  private static final String LONG_ID = "r".repeat(120);
+
+  private final TestCluster cluster = new TestCluster();
+  private final TestReplica leader = cluster.getLeader(NORTH);
+  private int lastEntryBytes;
+
+  @BeforeEach
+  void createPatient() {
+    cluster.assignPatient("p1", NORTH);
+  }
+
+  @Test
+  void largeReleaseLogsNoOperationsAndAFollowerAppliesThem() {
+    List<String> keys = holdPhotoGroup("a", 6);
+    TestReplica follower = cluster.createReplica(NORTH.partition());
+    follower.writeCheckpoint();
+    follower.reloadPartition();
+
+    assertThat(decideWrites(Action.RELEASE, keys).getLast())
+        .isEqualTo(new WriteOutcome.Decided(MutationResult.applied(6, false, List.of())));
+
+    assertThat(lastEntryBytes).isLessThan(1000);
+    follower.applyLog();
+    assertThat(follower.getPartition().findCopy("north", "p1").getImage().encodeRecords(keys))
+        .isEqualTo(
+            Operations.encode(keys.stream().map(key -> Operation.create(key, PHOTO)).toList()));
+  }
+
+  @Test
+  void releaseAboveTheMemoryOfAReviewIsRefusedWithItsCause() {
+    List<String> keys = holdPhotoGroup("a", 9);
+
+    var outcome = (WriteOutcome.Decided) decideWrites(Action.RELEASE, keys).getFirst();
+
+    assertThat(outcome.result().reason()).isEqualTo(Reason.TOO_LARGE);
+    assertThat(outcome.result().detail()).contains("heap");
+    assertThat(getImage().getVersion()).isZero();
+  }
+
+  @Test
+  void listingPlansAFewGroupsAtATimeAndOmitsALargerOne() {
+    List<String> keys =
+        Stream.of(holdPhotoGroup("a", 2), holdPhotoGroup("b", 3), holdPhotoGroup("c", 2))
+            .flatMap(List::stream)
+            .toList();
+    List<String> plannedKeys = new ArrayList<>();
+
+    ReleasePlan.visitSteps(
+        getImage(),
+        keys,
+        2_500_000,
+        leader.getPartition().getHashes(),
+        step -> plannedKeys.add(step.getKey()));
+
+    assertThat(plannedKeys).containsExactly("a0", "a1", "c0", "c1");
+  }
+
+  @Test
+  void discardLogsEachKeyOnce() {
+    List<String> keys = IntStream.range(0, 12_000).mapToObj(index -> LONG_ID + index).toList();
+    Operations update = Operations.of(Operation.update("missing"));
+    pushMutations(keys.stream().map(key -> Mutation.of(key, "p1", update)).toList());
+
+    assertThat(decideWrites(Action.DISCARD, keys))
+        .hasSameSizeAs(keys)
+        .containsOnly(new WriteOutcome.Decided(MutationResult.refused(Reason.DISCARDED)));
+    assertThat(lastEntryBytes).isLessThan(keys.size() * LONG_ID.length() * 3 / 2);
+  }
+
+  @Test
+  void repeatLogsNoNamesOfItsConflicts() {
+    cluster.writeRecords(NORTH, "p1", createWideOperation("1"));
+    var overwrite =
+        new Mutation(
+            "k",
+            "p1",
+            Operations.of(createWideOperation("2")),
+            0,
+            null,
+            false,
+            false,
+            null,
+            List.of());
+    var first = (WriteOutcome.Decided) pushMutations(List.of(overwrite)).getFirst();
+    assertThat(first.result().conflicts()).hasSize(5000);
+
+    assertThat(pushMutations(List.of(overwrite)))
+        .containsExactly(
+            new WriteOutcome.Decided(MutationResult.applied(2, true, first.result().conflicts())));
+    assertThat(lastEntryBytes).isLessThan(2 * overwrite.operations().getByteCount());
+  }
+
+  @Test
+  void refusedReleaseListsALimitedNumberOfConflicts() {
+    cluster.writeRecords(NORTH, "p1", createWideOperation("1"));
+    pushMutations(
+        List.of(PatientFixture.createDependent("k", 0, List.of(), createWideOperation("2"))));
+
+    var refusal = (WriteOutcome.Conflicting) decideWrites(Action.RELEASE, List.of("k")).getFirst();
+
+    assertThat(refusal.conflicts()).hasSize(1000);
+  }
+
+  private static Operation createWideOperation(String value) {
+    return Operation.create(
+        LONG_ID,
+        IntStream.range(1000, 6000)
+            .mapToObj(index -> Field.of("f" + index, value))
+            .toArray(Field[]::new));
+  }
+
+  /** Each write updates the missing record that has its key, after the previous write. */
+  private List<String> holdPhotoGroup(String prefix, int writeCount) {
+    List<String> keys = IntStream.range(0, writeCount).mapToObj(index -> prefix + index).toList();
+    List<Dependency> after = List.of();
+    for (String key : keys) {
+      pushMutations(
+          List.of(PatientFixture.createDependent(key, 0, after, Operation.update(key, PHOTO))));
+      after = List.of(PatientFixture.dependOn(key));
+    }
+    return keys;
+  }
+
+  private PatientImage getImage() {
+    return cluster.getTeam(NORTH).findCopy("p1").getImage();
+  }
+
+  private List<WriteOutcome> pushMutations(List<Mutation> mutations) {
+    return commitCommand(
+        new Command.Push("north", NURSE, new Authority.AsAdministrator(), mutations));
+  }
+
+  private List<WriteOutcome> decideWrites(Action action, List<String> keys) {
+    return commitCommand(new Command.Review("north", "p1", action, keys, null, "admin", null, 1));
+  }
+
+  private List<WriteOutcome> commitCommand(Command command) {
+    Command prepared = leader.prepareCommand(command, cluster.getTimeMillis());
+    lastEntryBytes = Command.CODEC.encode(prepared).length;
+    return ((CommandResult.Written) cluster.commitCommand(NORTH.partition(), prepared)).outcomes();
+  }
+}
