@@ -2,7 +2,7 @@ import { formatCount } from '#console/format.js';
 import type { Severity } from '#console/view.js';
 import type { Notice, SyncClient } from '@epochsync/client';
 import type { StoredValue } from './stored-value.js';
-import { capitalizeWord, explainResult, STATUS_SEVERITIES } from './texts.js';
+import { capitalizeWord, explainResult, isCopied, STATUS_SEVERITIES } from './texts.js';
 
 export interface LogEntry {
   readonly id: number;
@@ -63,7 +63,16 @@ export function attachSyncLog(client: SyncClient, log: StoredValue<readonly LogE
   });
   client.addListener('result', ({ mutation, result }) => {
     const text = explainResult(mutation.patient, result);
-    addEntry(STATUS_SEVERITIES[result.status], capitalizeWord(result.status), text, result.reason);
+    if (isCopied(result)) {
+      addEntry('success', 'Copied', text);
+    } else {
+      addEntry(
+        STATUS_SEVERITIES[result.status],
+        capitalizeWord(result.status),
+        text,
+        result.reason,
+      );
+    }
   });
   client.addListener('progress', ({ isCurrent, stateCount, changeCount, byteCount }) => {
     if (isCurrent && stateCount + changeCount > 0) {

@@ -23,7 +23,16 @@ export function capitalizeWord(word: string): string {
   return word.charAt(0).toUpperCase() + word.slice(1);
 }
 
-export function explainResult(patient: string, { status, reason }: MutationResult): string {
+/** The server gives a discarded write a `detail` only if a reviewer has copied it. */
+export function isCopied({ reason, detail }: MutationResult): boolean {
+  return reason === 'discarded' && detail !== undefined;
+}
+
+export function explainResult(patient: string, result: MutationResult): string {
+  if (isCopied(result)) {
+    return `The note for ${patient} was entered in the chart under a reviewer's name.`;
+  }
+  const { status, reason } = result;
   const explanation =
     status === 'applied'
       ? 'is saved on the server.'

@@ -330,7 +330,7 @@ async function sendAdminRequest(path, body) {
   return response.json();
 }
 
-/** Discards the only held write of `patient`, and returns its key. */
+/** Discards the oldest held write of `patient`, and returns its key. */
 async function discardHeldWrite(patient) {
   const [{ key }] = (await sendAdminRequest(`held?patient=${patient}`)).held;
   await sendAdminRequest(`patients/${patient}/held/${key}/discard`, {});
@@ -357,6 +357,27 @@ it('erases the edited copy of a held note when the note is discarded and purged'
 
   await waitForErasure('Glucose 185');
   await waitForLogEntry(south, /Removed The draft for p-103 is erased/);
+});
+
+it('tells the author that a reviewer has copied a note into the chart', async () => {
+  await getButton(south.locator('li', { hasText: 'Glucose' }), 'Edit').click();
+  await setOnline(south, false);
+  await saveNote(south, 'Glucose 190');
+  await getButton(south.getByLabel('Notes').locator('li', { hasText: 'Glucose' }), 'Edit').click();
+  await saveNote(south, 'Glucose 195');
+  await getButton(north.locator('li', { hasText: 'Glucose' }), 'Edit').click();
+  await saveNote(north, 'Glucose 200');
+  await waitUntil(() => readNoteFields('p-103', 'Glucose 200'));
+  await setOnline(south, true);
+  await waitUntil(async () => assert.equal(await getButton(administrator, 'Review').count(), 2));
+  await discardHeldWrite('p-103');
+  await waitUntil(async () => assert.equal(await getButton(administrator, 'Review').count(), 1));
+
+  await getButton(administrator, 'Review').click();
+  await confirmRiskyDecision(page, 'Copy and overwrite', 'Applied as');
+
+  await waitForLogEntry(south, /Copied The note for p-103 was entered in the chart/);
+  await waitForTexts(south.locator('.write'), []);
 });
 
 for (const [moment, isFrozenFirst] of [

@@ -8,8 +8,8 @@ public sealed interface ReviewStep {
   String key();
 
   /**
-   * Applies {@code operations} as a write of {@code author}. A copy gets a new key, and drops the
-   * held write.
+   * Applies {@code operations} as a write of {@code author}. A copy gets a new key, and discards
+   * the held write, which stays readable from feature level 4 on.
    */
   record Release(String key, Author author, Operations operations, boolean isCopy)
       implements ReviewStep {}

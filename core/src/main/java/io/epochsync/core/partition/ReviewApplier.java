@@ -48,11 +48,15 @@ public record ReviewApplier(
     if (partition.getFeatureLevel() < FeatureLevel.DEPENDENT_WRITES) {
       dropWrite(key);
     } else {
-      copy.appendEntry(
-          JournalEntry.ofAction(
-              JournalEntry.Kind.DISCARDED, key, copy.getVersion(), actor, timeMillis));
+      markDiscarded(key);
     }
     auditDecision(key, false);
+  }
+
+  private void markDiscarded(String key) {
+    copy.appendEntry(
+        JournalEntry.ofAction(
+            JournalEntry.Kind.DISCARDED, key, copy.getVersion(), actor, timeMillis));
   }
 
   private void applyRelease(ReviewStep.Release release) {
@@ -67,8 +71,10 @@ public record ReviewApplier(
             release.operations(),
             JournalEntry.NO_CONFLICTS),
         timeMillis);
-    if (release.isCopy()) {
+    if (release.isCopy() && partition.getFeatureLevel() < FeatureLevel.ATOMIC_CALLS) {
       dropWrite(release.key());
+    } else if (release.isCopy()) {
+      markDiscarded(release.key());
     }
     auditDecision(release.key(), true);
   }

@@ -131,7 +131,9 @@ public final class ReviewDecider {
       ReviewStep step = stepsByKey.get(held.write().key());
       if (step == null || step instanceof ReviewStep.Refuse) {
         writes.add(held.write());
-      } else if (step instanceof ReviewStep.Discard && keepsDiscarded) {
+      } else if (keepsDiscarded
+          && (step instanceof ReviewStep.Discard
+              || (step instanceof ReviewStep.Release release && release.isCopy()))) {
         writes.add(held.write().markDiscarded());
       }
     }

@@ -79,8 +79,12 @@ public final class WriteRules {
       return refuseMutation(view, Reason.WRITE_PURGED, null);
     }
     if (previous != null) {
-      return describeRepeat(
-          view, previous, operations, previous.matchesContent(operations, hashes));
+      boolean hasSameContent = previous.matchesContent(operations, hashes);
+      return hasSameContent
+              && previous.refusal() == Reason.DISCARDED
+              && hasCopy(view, mutation.key())
+          ? new Decision.Respond(view.getEntryCount(), HeldWrite.COPIED_RESULT)
+          : describeRepeat(view, previous, operations, hasSameContent);
     }
     if (authority instanceof Authority.AsImporter && view.getIndex().hasRecords()) {
       return refuseMutation(view, Reason.CONFLICT, null);
@@ -134,6 +138,12 @@ public final class WriteRules {
     }
     Basis heldBasis = basis.addUnwrittenRecords(unwrittenRecords);
     return holdWithinLimits(view, operations.getByteCount(), reason, heldBasis);
+  }
+
+  private boolean hasCopy(WriteView view, String key) {
+    String copyKey = ReviewDecider.createCopyKey(key);
+    return view.findOutcome(copyKey, hashes.hashText(copyKey), IdempotencyKeys.NO_TIMESTAMP)
+        != null;
   }
 
   private static Decision holdWithinLimits(

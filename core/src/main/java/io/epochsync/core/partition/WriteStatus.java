@@ -1,5 +1,6 @@
 package io.epochsync.core.partition;
 
+import io.epochsync.core.patient.HeldWrite;
 import io.epochsync.core.patient.KeyOutcome;
 import io.epochsync.core.patient.PatientImage;
 import io.epochsync.core.patient.RecordStatus;
@@ -38,7 +39,11 @@ public record WriteStatus(@Nullable MutationResult result, List<String> purgedRe
                   .filter(record -> image.getStatus(record) == RecordStatus.PURGED)
                   .forEach(purgedRecords::add);
             });
-    return new WriteStatus(
-        outcome == null ? null : outcome.toResult(Operations.EMPTY), List.copyOf(purgedRecords));
+    MutationResult result = outcome == null ? null : outcome.toResult(Operations.EMPTY);
+    boolean isCopied =
+        result != null
+            && result.reason() == MutationResult.Reason.DISCARDED
+            && image.findOutcome(ReviewDecider.createCopyKey(key), 0) != null;
+    return new WriteStatus(isCopied ? HeldWrite.COPIED_RESULT : result, List.copyOf(purgedRecords));
   }
 }

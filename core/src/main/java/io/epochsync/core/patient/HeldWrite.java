@@ -22,6 +22,11 @@ public record HeldWrite(
   /** Precedes the key of a held write in the key of its copy. No pushed key contains it. */
   public static final String COPY_KEY_PREFIX = "~";
 
+  /** The result of a write that was discarded because a reviewer has copied it. */
+  public static final MutationResult COPIED_RESULT =
+      MutationResult.refused(
+          MutationResult.Reason.DISCARDED, "a reviewer has copied it into the chart");
+
   /** No record ID starts with it. */
   private static final String PURGE_ID_PREFIX = "~";
 

@@ -55,6 +55,14 @@ public final class HomeLedger {
     restoredVersions.put(restoreId, version);
   }
 
+  /**
+   * Records that the held write {@code key} has the {@code operations} of its release, whose
+   * creates may be updates in its repeat.
+   */
+  public void acceptUpdates(String key, Operations operations, Hashes hashes) {
+    getKeyTable().setContentHash(key, KeyOutcome.hashAsCreations(operations, hashes));
+  }
+
   /** Returns the keys on which a mutation of {@code author} without {@code after} depends. */
   public Set<String> findImplicitDependencies(Author author, Operations operations) {
     Collection<HeldMutation> writes = getHeldMutations();

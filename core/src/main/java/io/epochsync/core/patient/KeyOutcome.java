@@ -3,6 +3,7 @@ package io.epochsync.core.patient;
 import io.epochsync.core.model.Hashes;
 import io.epochsync.protocol.ByteReader;
 import io.epochsync.protocol.MutationResult;
+import io.epochsync.protocol.Operation;
 import io.epochsync.protocol.OperationScanner;
 import io.epochsync.protocol.Operations;
 import java.util.Arrays;
@@ -113,7 +114,31 @@ public record KeyOutcome(
 
   /** Returns whether {@code operations} can be the key's content. An erased hash matches any. */
   public boolean matchesContent(Operations operations, Hashes hashes) {
-    return contentHash == 0 || contentHash == hashContent(operations, hashes);
+    return contentHash == 0
+        || contentHash == hashContent(operations, hashes)
+        || (wasHeld && contentHash == hashAsCreations(operations, hashes));
+  }
+
+  /** Returns a hash that is the same for an update and a create, and is no {@link #hashContent}. */
+  static long hashAsCreations(Operations operations, Hashes hashes) {
+    List<Operation> creations =
+        operations.decode().stream()
+            .map(
+                operation ->
+                    operation.kind() == Operation.Kind.UPDATE
+                        ? new Operation(
+                            Operation.Kind.CREATE,
+                            operation.record(),
+                            operation.set(),
+                            operation.unset())
+                        : operation)
+            .toList();
+    return hashes.hashPair(hashContent(Operations.encode(creations), hashes), 0) | 1;
+  }
+
+  KeyOutcome withContentHash(long hash) {
+    return new KeyOutcome(
+        key, refusal, version, hash, recordHashes, conflicts, wasHeld, authorHash, timeMillis);
   }
 
   /** Returns the result of a repeat that has {@code operations}. */

@@ -121,6 +121,10 @@ final class KeyTable {
         PackedKey.of(key), (_, held) -> held.eraseContent(held.recordHashes()));
   }
 
+  void setContentHash(String heldKey, long hash) {
+    heldOutcomes.computeIfPresent(PackedKey.of(heldKey), (_, held) -> held.withContentHash(hash));
+  }
+
   void eraseHashes(Set<Long> recordHashes) {
     appliedOutcomes.replaceAll(outcome -> outcome.eraseHashes(recordHashes));
     appliedByKey = null;

@@ -46,6 +46,10 @@ final class PatientArchive {
   private final List<DetachedPatient> bases = new ArrayList<>(1);
   private final NavigableMap<Long, ExportEvent.Entry> entries = new TreeMap<>();
   private final Set<String> purgedRecords = new TreeSet<>();
+
+  /** The writes whose copies follow a gap. */
+  private final Set<String> lostCopyKeys = new TreeSet<>();
+
   private @Nullable PatientEntry directoryEntry;
   private List<String> lastTeams = List.of();
   private @Nullable Assignment archivedAssignment;
@@ -171,6 +175,10 @@ final class PatientArchive {
       if (entry != null) {
         draft.applyEntry(entry);
         lostWriteCount += entry.held() == null ? 0 : 1;
+        if (event.entry().kind() == JournalEntry.Kind.RELEASED
+            || !entry.key().equals(event.entry().key())) {
+          image.getLedger().acceptUpdates(entry.key(), entry.operations(), hashes);
+        }
       }
     }
     image.loadStatuses(purgedRecords);
@@ -234,13 +242,19 @@ final class PatientArchive {
         entry.key().startsWith(HeldWrite.COPY_KEY_PREFIX)
             ? entry.key().substring(HeldWrite.COPY_KEY_PREFIX.length())
             : entry.key();
+    if (entry.kind() == JournalEntry.Kind.APPLIED && !key.equals(entry.key())) {
+      lostCopyKeys.add(key);
+    }
     return switch (entry.kind()) {
       // A write that was released or copied after the gap stays held.
       case APPLIED, RELEASED, HELD ->
           image.findOutcome(key, 0) == null ? holdWrite(key, entry, image) : null;
       case DISCARDED -> {
         HeldMutation held = image.getLedger().findHeldMutation(key);
-        yield entry.timeMillis() != 0 && held != null && held.discard() == null
+        yield entry.timeMillis() != 0
+                && held != null
+                && held.discard() == null
+                && !lostCopyKeys.contains(key)
             ? JournalEntry.ofAction(
                 entry.kind(), key, image.getVersion(), entry.user(), entry.timeMillis())
             : null;

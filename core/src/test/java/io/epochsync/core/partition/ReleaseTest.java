@@ -16,6 +16,7 @@ import io.epochsync.core.patient.ConflictFinder;
 import io.epochsync.core.patient.HeldWrite;
 import io.epochsync.core.patient.IdempotencyKeys;
 import io.epochsync.core.testing.TestCluster;
+import io.epochsync.protocol.Dependency;
 import io.epochsync.protocol.Field;
 import io.epochsync.protocol.Mutation;
 import io.epochsync.protocol.MutationResult;
@@ -26,6 +27,7 @@ import io.epochsync.protocol.Operations;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Checked releases of held writes. */
@@ -153,6 +155,26 @@ final class ReleaseTest extends PatientFixture {
     assertOnlyCopySucceeds("b", 2L, 3);
     assertThat(writeAfter("b", 1, List.of(), updateChart("dose", 500)).reason())
         .isEqualTo(Reason.DISCARDED);
+  }
+
+  @Test
+  void copiedWriteSaysSoAndStaysReadableUntilItIsPurged() {
+    List<Dependency> after = List.of(dependOn("unknown"));
+    writeAfter("a", 1, after, updateChart("dose", 5));
+    decideWrites(Action.COPY, null, "a");
+
+    assertThat(writeAfter("a", 1, after, updateChart("dose", 5)))
+        .isEqualTo(HeldWrite.COPIED_RESULT);
+    assertThat(
+            WriteStatus.read(
+                cluster.getTeam(home).findCopy("p1").getImage(), 0, "a", Stream.empty()))
+        .isEqualTo(new WriteStatus(HeldWrite.COPIED_RESULT, List.of()));
+    assertThat(findReview("a").held().operations())
+        .isEqualTo(Operations.of(updateChart("dose", 5)));
+    assertThat(cluster.getTeam(home).findCopy("p1").getHeldTotals().discardedCount()).isEqualTo(1);
+    cluster.purgePatient("p1", HeldWrite.createPurgeId("a"));
+    assertThat(findReview("a")).isNull();
+    assertThat(readRecords().get("chart")).containsEntry("dose", "5");
   }
 
   @Test

@@ -24,6 +24,7 @@ import io.epochsync.core.team.DeviceSync;
 import io.epochsync.core.testing.MarkerScanner;
 import io.epochsync.core.testing.TestCluster;
 import io.epochsync.core.testing.TestReader;
+import io.epochsync.protocol.Dependency;
 import io.epochsync.protocol.Event;
 import io.epochsync.protocol.Field;
 import io.epochsync.protocol.Mutation;
@@ -170,6 +171,47 @@ final class RestoreTest {
                     1),
                 restored.getTimeMillis()));
     assertThat(readRecordIds(NEW_SOUTH)).containsExactly("later");
+  }
+
+  @Test
+  void keepsAWriteHeldWhoseCopyFollowsAMissingChange() {
+    var after = List.of(new Dependency("unknown", Dependency.UNACKNOWLEDGED, List.of(), List.of()));
+    Operations operations = createWrite("copied").operations();
+    cluster.writeMutation(
+        NORTH, NURSE, new Mutation("k", patient, operations, 0, null, true, false, null, after));
+    takeSnapshot();
+    cluster.writeMutation(NORTH, NURSE, createWrite("missing"));
+    cluster.assignPatient(patient, SOUTH);
+    cluster.commitCommand(
+        SOUTH.partition(),
+        new Command.Review(
+            "south", patient, Command.Review.Action.COPY, List.of("k"), null, "admin", null, 1));
+    archive.addAll(exporter.readStream(SOUTH.partition()));
+    archive.addAll(exporter.readStream(3));
+
+    restoreArchive();
+
+    assertThat(getHome(NEW_SOUTH).getHeldTotals().getUndecidedCount()).isEqualTo(1);
+  }
+
+  @Test
+  void recognizesTheUpdateOfWhichOnlyTheReleaseIsArchived() {
+    takeSnapshot();
+    Mutation write =
+        Mutation.of("k", patient, Operations.of(Operation.update("order", Field.of("dose", "5"))));
+    cluster.writeMutation(NORTH, NURSE, write);
+    cluster.assignPatient(patient, SOUTH);
+    cluster.resolveHeldWrite(SOUTH, patient, "k", true);
+    archive.addAll(exporter.readStream(SOUTH.partition()));
+    archive.addAll(exporter.readStream(3));
+
+    restoreArchive();
+
+    assertThat(restored.writeMutation(NEW_SOUTH, NURSE, write).reason())
+        .isEqualTo(MutationResult.Reason.BASE_LOST);
+    Mutation reuse = write.withOperations(Operations.of(Operation.update("order")));
+    assertThat(restored.writeMutation(NEW_SOUTH, NURSE, reuse).reason())
+        .isEqualTo(MutationResult.Reason.KEY_REUSED);
   }
 
   @Test
