@@ -127,6 +127,17 @@ export class UnsentWritesError extends Error {
   }
 }
 
+/** `wipe` was refused, because a restore may have lost answered writes that the store could replay. */
+export class UnverifiedWritesError extends Error {
+  override readonly name = 'UnverifiedWritesError';
+
+  constructor(maxSyncAgeMillis: number) {
+    super(
+      `a restore may have lost answered writes, and no sync has succeeded in the last ${maxSyncAgeMillis} ms; sync, or pass force`,
+    );
+  }
+}
+
 /** The device has reached the server's quota `reason`. The affected writes stay queued. */
 export class QuotaError extends Error {
   override readonly name = 'QuotaError';

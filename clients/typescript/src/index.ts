@@ -11,6 +11,7 @@ export {
   StoreError,
   TokenError,
   UnsentWritesError,
+  UnverifiedWritesError,
 } from './errors.js';
 export type { ClientEvents, SyncProgress } from './listeners.js';
 export type { PatientView } from './local/patient-views.js';

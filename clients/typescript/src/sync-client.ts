@@ -96,6 +96,7 @@ export class SyncClient {
       try {
         await this.updateFollowingSession();
         await session.syncOnce();
+        this.database.recordSyncSuccess();
       } finally {
         signal?.removeEventListener('abort', abortSession);
         await session.stop();
@@ -186,7 +187,12 @@ export class SyncClient {
 
   /** Withdraws the held write `key`, and only then queues `edit`, whose key it returns. */
   async replaceWrite(key: string, edit: Edit, options: CallOptions = {}): Promise<string> {
+    const { context } = this;
     await this.sendWithdrawal(validateEdit(edit).patient, key, options);
+    if (this.context !== context) {
+      // The store's next owner must not push the edit.
+      throw createAbortError('the store was wiped');
+    }
     const newKey = await this.write(edit);
     await this.dismissWrite(key);
     return newKey;
@@ -200,13 +206,14 @@ export class SyncClient {
   /**
    * Stops all requests and erases the store, which then accepts any user and device. A running `sync`
    * fails. Without `force`, throws `UnsentWritesError` and erases nothing if the store has the only copy of a
-   * write: a queued or rejected one.
+   * write: a queued or rejected one. Throws `UnverifiedWritesError` for an answered one, unless a `sync` has
+   * succeeded in the last 10 s.
    */
   async wipe({ force = false }: { readonly force?: boolean } = {}): Promise<void> {
     if (typeof force !== 'boolean') {
       throw new TypeError(`force is ${String(force)}, expected true or false`);
     }
-    await this.database.read((state) => state.checkCanWipe(force));
+    await this.database.checkCanWipe(force);
     const reason = createAbortError('the store is being wiped');
     void this.syncSession?.stop(reason);
     this.callRunners.forEach((runner) => void runner.stop(reason));

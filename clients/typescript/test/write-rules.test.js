@@ -19,6 +19,9 @@ const CONCURRENT_SEED_COUNT = 12;
 /** Nodes record pulls every 2 s. An earlier check would miss a false confirmation. */
 const DEVICE_RECORDING_MILLIS = 2500;
 
+/** A wipe trusts a sync for 10 s, which is less than a real restore takes. */
+const MAX_SYNC_AGE_MILLIS = 10_100;
+
 /** Without these, a run could pass because nothing was applied, held or reviewed. */
 const REQUIRED_EVENTS = [
   'merge',
@@ -78,6 +81,7 @@ async function runScenarios(scenarios, cluster) {
   await runPhase(scenarios, (scenario) => scenario.ward.recordBackup());
   await runPhase(scenarios, (scenario) => scenario.runSteps());
 
+  const syncExpiry = sleep(MAX_SYNC_AGE_MILLIS);
   await cluster.restart(() => {
     rmSync(cluster.directory, { recursive: true });
     renameSync(backupDirectory, cluster.directory);
@@ -85,6 +89,7 @@ async function runScenarios(scenarios, cluster) {
   await cluster.sendRequest('POST', '/v1/admin/cluster/restores', { name: 'drill' });
   await runPhase(scenarios, (scenario) => scenario.handleRestore());
   await cluster.sendRequest('POST', '/v1/admin/cluster/open');
+  await syncExpiry;
   await runPhase(scenarios, (scenario) => scenario.runSteps());
   await runPhase(scenarios, (scenario) => scenario.finish());
   await waitUntilPurgesAreErased(cluster);

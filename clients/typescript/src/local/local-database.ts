@@ -34,6 +34,7 @@ export class LocalDatabase {
   private state: LocalState | undefined;
   private needsReload = false;
   private deferredActions: DeferrableAction[] = [];
+  private lastSyncSuccessMillis = 0;
   private isClosed = false;
 
   constructor(
@@ -134,11 +135,20 @@ export class LocalDatabase {
     });
   }
 
+  recordSyncSuccess(): void {
+    this.lastSyncSuccessMillis = this.policy.getNowMillis();
+  }
+
+  /** Throws if `wipe` would. */
+  checkCanWipe(force: boolean): Promise<void> {
+    return this.read((state) => state.checkCanWipe(force, this.lastSyncSuccessMillis));
+  }
+
   /** Erases the store, unless `checkCanWipe` throws. */
   wipe(force: boolean): Promise<void> {
     return this.runExclusive(async () => {
       await this.runTransaction((state) => {
-        state.checkCanWipe(force);
+        state.checkCanWipe(force, this.lastSyncSuccessMillis);
         state.eraseAll(this.metadata.keys());
       });
       this.state = this.createState();

@@ -1,4 +1,4 @@
-import { UnsentWritesError } from '../errors.js';
+import { UnsentWritesError, UnverifiedWritesError } from '../errors.js';
 import type { ClientEvents } from '../listeners.js';
 import { isTeamResync } from '../protocol/events.js';
 import type { Notice, Page } from '../protocol/events.js';
@@ -18,6 +18,9 @@ import { isStoredOnServer, UploadQueue } from './upload-queue.js';
 import type { QueuedMutation } from './upload-queue.js';
 import { WriteReplayer } from './write-replayer.js';
 import { WriteTracker } from './write-tracker.js';
+
+/** How long a successful sync proves that no restore has lost an answered write. */
+const MAX_SYNC_AGE_MILLIS = 10_000;
 
 /** The clock, the age at which a team stops being shown, and the conflict policies. */
 export interface LocalPolicy {
@@ -258,7 +261,7 @@ export class LocalState {
     }
   }
 
-  checkCanWipe(force: boolean): void {
+  checkCanWipe(force: boolean, lastSyncSuccessMillis: number): void {
     const unsentCount = this.queue
       .listUnapplied()
       .filter(
@@ -267,6 +270,13 @@ export class LocalState {
       ).length;
     if (unsentCount > 0 && !force) {
       throw new UnsentWritesError(unsentCount);
+    }
+    if (
+      !force &&
+      Math.abs(this.policy.getNowMillis() - lastSyncSuccessMillis) > MAX_SYNC_AGE_MILLIS &&
+      this.queue.listWithRetained().some(({ operations }) => operations.length > 0)
+    ) {
+      throw new UnverifiedWritesError(MAX_SYNC_AGE_MILLIS);
     }
   }
 

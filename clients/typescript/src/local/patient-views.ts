@@ -113,7 +113,8 @@ export class PatientViews {
       after: this.saves
         .listDependencies(form, operations)
         .map((entry) => ({ ...entry, version: this.writes.getVersion(entry.key) })),
-      team: edit.team ?? newest?.team ?? creation?.team,
+      // If a restore loses the patient, the server holds the write only for a known team.
+      team: edit.team ?? newest?.team ?? creation?.team ?? form.history?.team,
       // The notes of a new patient must reach the server even if the first write is rejected.
       createPatient:
         edit.createPatient || (creation !== undefined && status !== 'applied' && status !== 'held'),

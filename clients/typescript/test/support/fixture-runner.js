@@ -110,11 +110,14 @@ class FixtureRunner {
       });
       yield [await getErrorName(binding), outcome === 'refused' ? 'IdentityError' : null];
     } else if (step.wipe) {
-      const { outcome, force } = step.wipe;
+      const { outcome, force, isUnverified } = step.wipe;
+      const errorName = isUnverified ? 'UnverifiedWritesError' : 'UnsentWritesError';
       yield [
         await getErrorName(this.database.wipe(force)),
-        outcome === 'refused' ? 'UnsentWritesError' : null,
+        outcome === 'refused' ? errorName : null,
       ];
+    } else if (step.syncSucceeded) {
+      this.database.recordSyncSuccess();
     } else if (step.restart) {
       await this.database.close();
       await this.openDatabase();

@@ -105,10 +105,18 @@ export class Tablet {
 
   /** Wipes the store, and gives it to `newOwner` unless the client refuses. */
   async wipe(force, newOwner) {
-    const listedWrites = await this.listWrites();
-    const error = await this.application
-      .runCommand('wipe', { force })
-      .then(() => undefined, String);
+    const runWipe = () =>
+      this.application.runCommand('wipe', { force }).then(() => undefined, String);
+    let listedWrites = await this.listWrites();
+    let error = await runWipe();
+    if (error?.includes('no sync has succeeded')) {
+      this.report.addStep(`${this.name} syncs before its wipe`);
+      this.proxy.connect(NETWORK_FAULTS.none);
+      await this.application.runCommand('sync', { timeoutMillis: SYNC_TIMEOUT_MILLIS });
+      listedWrites = await this.listWrites();
+      error = await runWipe();
+      await this.ward.addPushResults(this, await this.proxy.disconnect());
+    }
     this.report.addStep(
       `${this.name} wipes, force ${force}: ${error ?? `owner is ${newOwner.user}`}`,
     );
@@ -123,9 +131,9 @@ export class Tablet {
       write.mayBeLost ||= !write.outcome;
     }
     for (const write of this.#listOwnWrites()) {
-      // Until a response shows the restore, a tablet cannot know that it has the only copy of an
-      // answered write.
+      // Until a response shows the restore, a forced wipe erases unlisted only copies too.
       write.mayBeLost ||=
+        force &&
         write.awaitsReplay &&
         !write.outcome &&
         !this.proxy.hasShownRestore &&

@@ -46,6 +46,10 @@ final class MutationFactory {
         edit.baseVersion() != null
             ? edit.baseVersion()
             : createCurrentBase(edit, overlay, lastWrite);
+    if (team == null && base.history != null) {
+      // If a restore loses the patient, the server holds the write only for a known team.
+      team = base.history.team();
+    }
     List<Dependency> after = tracker.computeAfter(base, edit.operations());
     if (!tracker.knowsSavesSince(base)) {
       // The edit may build on a forgotten write. A key that is never pushed makes the server hold

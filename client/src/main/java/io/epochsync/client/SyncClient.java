@@ -178,13 +178,9 @@ public final class SyncClient implements AutoCloseable {
    * result.
    */
   public CompletableFuture<String> replaceWrite(String key, Edit edit, Duration timeout) {
+    SyncEngine startEngine = callLocked(() -> engine);
     return sendWithdrawal(edit.patient(), key, timeout)
-        .thenApply(
-            unused -> {
-              String newKey = write(edit);
-              dismissWrite(key);
-              return newKey;
-            });
+        .thenApply(unused -> callLocked(() -> queueReplacement(startEngine, key, edit)));
   }
 
   /** Makes a following client ask for the outcome of its held writes now. Each sync asks too. */
@@ -210,10 +206,10 @@ public final class SyncClient implements AutoCloseable {
    * Stops following and syncing, and erases everything in the store. {@link ClientConfig#user} or
    * else the next token decides its new owner.
    *
-   * @param force whether to erase queued and rejected writes too, of which the store may have the
-   *     only copy
-   * @throws SyncException with the code {@code unsent_writes}, and without any effect, if there are
-   *     such writes and {@code force} is false
+   * @param force whether to erase writes of which the store may have the only copy
+   * @throws SyncException without any effect if {@code force} is false. Its code is {@code
+   *     unsent_writes} for queued and rejected writes, and {@code unverified_writes} for answered
+   *     ones unless a {@link #sync} has succeeded in the last 10 s
    */
   public void wipe(boolean force) {
     runLocked(
@@ -245,6 +241,16 @@ public final class SyncClient implements AutoCloseable {
         storage.completeErasure();
       }
     }
+  }
+
+  /** A wipe replaces the engine, and the store's next owner must not push {@code edit}. */
+  private String queueReplacement(SyncEngine startEngine, String key, Edit edit) {
+    if (!engine.equals(startEngine)) {
+      throw new SyncException("the store was wiped", null);
+    }
+    String newKey = write(edit);
+    dismissWrite(key);
+    return newKey;
   }
 
   private CompletableFuture<?> sendWithdrawal(String patient, String key, Duration timeout) {

@@ -44,6 +44,9 @@ final class SyncContext {
   /** The timestamp of the newest key of this store. */
   long lastKeyMillis;
 
+  /** The wall-clock time at which a sync last succeeded, or 0. */
+  long lastSyncSuccessMillis;
+
   boolean isFollowing;
   boolean isClosed;
 

@@ -311,6 +311,9 @@ final class SyncEngine implements RequestLoop.Observer {
 
   private void finishSync(Sync sync, @Nullable SyncException failure) {
     syncs.remove(sync);
+    if (failure == null && !sync.future.isDone()) {
+      context.lastSyncSuccessMillis = context.runtime.scheduler().getWallClockMillis();
+    }
     if (sync.timeoutTimer != null) {
       sync.timeoutTimer.cancel();
     }

@@ -149,7 +149,11 @@ final class FixtureTest {
                       new Identity(
                           argument.get("user").asText(), argument.get("device").textValue())));
       case "wipe" ->
-          assertRefusedAsExpected(argument, Problem.UNSENT_WRITES, () -> wipeStore(argument));
+          assertRefusedAsExpected(
+              argument,
+              argument.has("isUnverified") ? Problem.UNVERIFIED_WRITES : Problem.UNSENT_WRITES,
+              () -> wipeStore(argument));
+      case "syncSucceeded" -> client.context.lastSyncSuccessMillis = scheduler.getWallClockMillis();
       case "shiftClockMillis" -> scheduler.shiftWallClock(argument.asLong());
       case "expect" -> checkState(argument);
       case "advanceMillis" -> scheduler.advance(argument.asLong());

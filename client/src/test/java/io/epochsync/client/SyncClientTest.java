@@ -37,6 +37,22 @@ final class SyncClientTest extends ScriptedClientTest {
   }
 
   @Test
+  void replacementIsNotQueuedAfterWipe() {
+    CompletableFuture<String> replacement =
+        client.replaceWrite(
+            "held-key", Edit.of("p1", createPulseUpdate(70)), Duration.ofMinutes(1));
+    transport
+        .getOpen("/withdraw")
+        .respond(200, "{'results':[{'status':'rejected','reason':'discarded'}]}");
+
+    client.wipe(false);
+    scheduler.advance(0);
+
+    assertThat(replacement).isCompletedExceptionally();
+    assertThat(client.listWrites()).isEmpty();
+  }
+
+  @Test
   void confirmsNothingWhileResyncKeepsHeldWrite() {
     writePulse(72);
     startFollowing();

@@ -23,6 +23,7 @@ public record Problem(
   public static final String IDENTITY_MISMATCH = "identity_mismatch";
   public static final String OWNER_UNKNOWN = "owner_unknown";
   public static final String UNSENT_WRITES = "unsent_writes";
+  public static final String UNVERIFIED_WRITES = "unverified_writes";
 
   public static Problem withoutResponse(String detail) {
     return new Problem(NO_RESPONSE, "", detail, Collections.emptyList(), 0);
