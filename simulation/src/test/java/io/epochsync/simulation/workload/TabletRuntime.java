@@ -125,8 +125,16 @@ final class TabletRuntime implements Transport, Scheduler {
                   handler));
     } else if (request.path().equals(RequestEncoder.STATUS_PATH)) {
       List<SyncService.WriteQuery> queries =
-          List.of(
-              JSON.convertValue(parseBody(request).path("writes"), SyncService.WriteQuery[].class));
+          parseBody(request)
+              .path("writes")
+              .valueStream()
+              .map(
+                  write ->
+                      new SyncService.WriteQuery(
+                          write.path("patient").asText(),
+                          write.path("key").asText(),
+                          write.path("records").valueStream().map(JsonNode::asText).toList()))
+              .toList();
       List<String> keys = queries.stream().map(SyncService.WriteQuery::key).toList();
       forwardResponse(
           cluster
