@@ -93,6 +93,30 @@ it('blocks a purge until the legal hold is released', async () => {
   assert.ok((await cluster.purgeData('p3')).changed);
 });
 
+it('offers no legal hold for a purged patient', async () => {
+  await searchPanel('Legal hold', 'p3', 'Purges');
+
+  await getPanel('Legal hold').getByText('purged, so it can get no hold').waitFor();
+  assert.deepEqual(await getPanel('Legal hold').getByRole('button').allInnerTexts(), ['Search']);
+});
+
+it('does not release a legal hold that has replaced the one that it shows', async () => {
+  const path = '/v1/admin/patients/p1/legal-hold';
+  await cluster.sendRequest('PUT', path, { reference: 'First case' });
+  await searchPanel('Legal hold', 'p1', 'Purges');
+  await getPanel('Legal hold').getByText('First case').waitFor();
+  await cluster.sendRequest('DELETE', path);
+  await cluster.sendRequest('PUT', path, { reference: 'Second case' });
+
+  await getButton(getPanel('Legal hold'), 'Release the hold').click();
+  await getButton(dialog, 'Yes, release the hold').click();
+
+  await dialog.getByText('has another legal hold').waitFor();
+  assert.equal((await cluster.sendRequest('GET', path)).legalHold.reference, 'Second case');
+  await getButton(dialog, 'Cancel').click();
+  await getPanel('Legal hold').getByText('Second case').waitFor();
+});
+
 it('offers no change to a token that can only read', async () => {
   await getButton(page, 'Sign out').click();
   await signIn(cluster.createToken({ sub: 'auditor', scope: 'admin:read' }));

@@ -348,6 +348,8 @@ paths:
       summary: Permit purges of a patient again
       security: [{token: ["admin:legal-hold"]}]
       parameters: [{$ref: "#/components/parameters/idempotencyKey"}, {$ref: "#/components/parameters/requestExpires"}]
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/LegalHoldRelease"}}}
       responses:
         "200": {$ref: "#/components/responses/Done"}
         default: {$ref: "#/components/responses/Problem"}
@@ -1366,10 +1368,17 @@ components:
         reference: {type: string, maxLength: 256}
       examples:
         - {reference: matter-17}
+    LegalHoldRelease:
+      type: object
+      properties:
+        placedAt: {$ref: "#/components/schemas/Time"}
+      examples:
+        - {}
     LegalHoldStatus:
       type: object
-      required: [legalHold]
+      required: [legalHold, isPurged]
       properties:
+        isPurged: {type: boolean}
         legalHold:
           type: [object, "null"]
           required: [actor, placedAt, reference]
@@ -1765,7 +1774,7 @@ components:
       properties:
         level: {type: integer, minimum: 1}
       examples:
-        - {level: 3}
+        - {level: 4}
     Cluster:
       type: object
       required: [clusterId, isCurrent, reportingNode, isSettled, replicationFactor, teamCount, signingKeyId, featureLevel, history, isClosed, warnings, nodes, controller, partitions]

@@ -8,7 +8,6 @@ import io.epochsync.core.team.DeviceSync;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.Operations;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -124,7 +123,14 @@ public interface AdminService {
   CompletableFuture<AccessResult> setLegalHold(
       AdminCall call, String patient, boolean isActive, @Nullable String reference);
 
-  CompletableFuture<Optional<LegalHold>> readLegalHold(String patient);
+  /** Fails with {@code CONFLICT} if the patient has a hold that was placed at another time. */
+  CompletableFuture<AccessResult> releaseLegalHold(
+      AdminCall call, String patient, long placedAtMillis);
+
+  /** A purged patient can get no hold. */
+  record LegalHoldStatus(@Nullable LegalHold hold, boolean isPurged) {}
+
+  CompletableFuture<LegalHoldStatus> readLegalHold(String patient);
 
   CompletableFuture<AccessResult> assignPatient(
       AdminCall call, String patient, List<String> teams, @Nullable Long sourceVersion);

@@ -83,6 +83,7 @@ public record AuditEvent(
               throw new IllegalArgumentException(request.operation() + " has no original");
           case AccessOperation.SetSuspension(boolean isSuspended) ->
               isSuspended ? Action.USER_SUSPENDED : Action.USER_RESUMED;
+          case AccessOperation.ReleaseLegalHold _ -> Action.LEGAL_HOLD_RELEASED;
           case AccessOperation.SetLegalHold hold ->
               hold.isActive() ? Action.LEGAL_HOLD_PLACED : Action.LEGAL_HOLD_RELEASED;
           case AccessOperation.RecordStatus _ ->

@@ -69,6 +69,9 @@ public sealed interface AccessOperation {
   /** Makes the directory refuse every purge of a patient, or accept purges again. */
   record SetLegalHold(boolean isActive, @Nullable String reference) implements AccessOperation {}
 
+  /** Releases a legal hold, unless the patient has one that was placed at another time. */
+  record ReleaseLegalHold(long placedAtMillis) implements AccessOperation {}
+
   /** Changes nothing, and stores {@code status} as the result of a call that has none yet. */
   record RecordStatus(AccessOutcome.Status status) implements AccessOperation {}
 }

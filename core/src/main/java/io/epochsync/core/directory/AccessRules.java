@@ -74,19 +74,29 @@ final class AccessRules {
           isRepeat ? leaveUserUnchanged() : setSuspension(entry, isSuspended);
       case AccessOperation.RecordStatus(AccessOutcome.Status status) ->
           Progress.finish(AccessOutcome.of(status, 0));
-      case AccessOperation.SetLegalHold hold -> {
-        if (patient == null) {
-          yield Progress.finish(AccessOutcome.of(AccessOutcome.Status.PATIENT_UNKNOWN, 0));
-        }
-        if (isRepeat || patient.isPurged() || hold.isActive() == (entry.legalHold != null)) {
-          yield leaveUnchanged(patient);
-        }
-        entry.legalHold =
-            hold.isActive() ? new LegalHold(request.actor(), timeMillis, hold.reference()) : null;
-        yield Progress.finish(
-            AccessOutcome.of(AccessOutcome.Status.CHANGED, patient.assignment().epoch()));
-      }
+      case AccessOperation.ReleaseLegalHold(long placedAtMillis) ->
+          entry.legalHold != null && entry.legalHold.placedAtMillis() != placedAtMillis
+              ? Progress.finish(AccessOutcome.of(AccessOutcome.Status.OUTDATED, 0))
+              : setLegalHold(entry, null, isRepeat);
+      case AccessOperation.SetLegalHold hold ->
+          setLegalHold(
+              entry,
+              hold.isActive() ? new LegalHold(request.actor(), timeMillis, hold.reference()) : null,
+              isRepeat);
     };
+  }
+
+  private Progress setLegalHold(DirectoryEntry entry, @Nullable LegalHold hold, boolean isRepeat) {
+    PatientEntry patient = entry.patient;
+    if (patient == null) {
+      return Progress.finish(AccessOutcome.of(AccessOutcome.Status.PATIENT_UNKNOWN, 0));
+    }
+    if (isRepeat || patient.isPurged() || (hold == null) == (entry.legalHold == null)) {
+      return leaveUnchanged(patient);
+    }
+    entry.legalHold = hold;
+    return Progress.finish(
+        AccessOutcome.of(AccessOutcome.Status.CHANGED, patient.assignment().epoch()));
   }
 
   private Progress startAssignment(

@@ -125,11 +125,15 @@ final class AccessRoutes {
   }
 
   private CompletableFuture<Response> setLegalHold(Request request, boolean isActive) {
-    Parameters body = isActive ? request.parseBody("reference") : request.parseBody();
-    return service
-        .get()
-        .setLegalHold(
-            request.getCall(), request.getPathParameter("patient"), isActive, findReference(body))
+    Parameters body = request.parseBody(isActive ? "reference" : "placedAt");
+    String patient = request.getPathParameter("patient");
+    String placedAt = body.findString("placedAt");
+    return (placedAt == null
+            ? service.get().setLegalHold(request.getCall(), patient, isActive, findReference(body))
+            : service
+                .get()
+                .releaseLegalHold(
+                    request.getCall(), patient, Parameters.parseTime("placedAt", placedAt)))
         .thenApply(result -> Response.createDocument(describeResult(result, "already_set")));
   }
 

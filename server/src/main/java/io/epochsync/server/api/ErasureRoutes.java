@@ -9,7 +9,6 @@ import io.epochsync.server.http.Route;
 import io.epochsync.server.json.AuditDocuments;
 import io.epochsync.server.json.Documents;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** The calls that start sweeps and show the progress of purges and revocations. */
@@ -80,9 +79,11 @@ final class ErasureRoutes {
         .get()
         .readLegalHold(request.getPathParameter("patient"))
         .thenApply(
-            hold ->
+            status ->
                 Response.createDocument(
-                    Map.of("legalHold", AuditDocuments.describeLegalHold(hold.orElse(null)))));
+                    Documents.createObject()
+                        .put("isPurged", status.isPurged())
+                        .set("legalHold", AuditDocuments.describeLegalHold(status.hold()))));
   }
 
   private CompletableFuture<Response> startSweep(Request request) {

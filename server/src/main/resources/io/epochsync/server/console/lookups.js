@@ -12,7 +12,8 @@ import { createReferenceField, renderAlert, renderBadge, renderProperties } from
  * @typedef {{teams: string[], formerTeams: string[], isSuspended: boolean, suspendedTeams: string[],
  *   revokedDevices: string[], devices: Device[]}} User
  * @typedef {{isRevoked: boolean, devices: Device[]}} DeviceReport
- * @typedef {{legalHold: {actor: string, placedAt: string, reference: string | null} | null}} HoldStatus
+ * @typedef {{legalHold: {actor: string, placedAt: string, reference: string | null} | null,
+ *   isPurged: boolean}} HoldStatus
  */
 
 /** @param {AdminApi} api */
@@ -68,16 +69,21 @@ export function createLegalHoldPanel(api) {
     purpose: 'A legal hold blocks every purge of a patient.',
     getPath,
     renderValue: renderLegalHold,
-    findChange: (patient, { legalHold }) =>
-      legalHold
+    findChange: (patient, { legalHold, isPurged }) => {
+      if (isPurged) {
+        return undefined;
+      }
+      return legalHold
         ? {
             label: 'Release the hold',
             scope: 'admin:legal-hold',
             warning: 'The patient can be purged again. Refused purges must be repeated.',
-            sendRequest: () => api.sendChange('DELETE', getPath(patient)),
+            sendRequest: () =>
+              api.sendChange('DELETE', getPath(patient), { placedAt: legalHold.placedAt }),
             outcome: 'The hold is released.',
           }
-        : createHoldPlacement(api, getPath(patient)),
+        : createHoldPlacement(api, getPath(patient));
+    },
   });
 }
 
@@ -129,7 +135,7 @@ function renderDevice({ isRevoked, devices }) {
 }
 
 /** @param {HoldStatus} status */
-function renderLegalHold({ legalHold }) {
+function renderLegalHold({ legalHold, isPurged }) {
   return renderProperties(
     legalHold
       ? {
@@ -138,6 +144,6 @@ function renderLegalHold({ legalHold }) {
           'Placed at': formatTime(legalHold.placedAt),
           Reference: legalHold.reference ?? 'none',
         }
-      : { Status: 'no hold' },
+      : { Status: isPurged ? 'purged, so it can get no hold' : 'no hold' },
   );
 }

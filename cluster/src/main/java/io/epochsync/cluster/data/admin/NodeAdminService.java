@@ -22,7 +22,6 @@ import io.epochsync.core.command.Command;
 import io.epochsync.core.directory.AccessOperation;
 import io.epochsync.core.directory.AccessOutcome;
 import io.epochsync.core.directory.AccessResult;
-import io.epochsync.core.directory.LegalHold;
 import io.epochsync.core.directory.Target;
 import io.epochsync.core.model.Hashes;
 import io.epochsync.core.model.TeamRef;
@@ -203,7 +202,28 @@ public final class NodeAdminService implements AdminService {
   }
 
   @Override
-  public CompletableFuture<Optional<LegalHold>> readLegalHold(String patient) {
+  public CompletableFuture<AccessResult> releaseLegalHold(
+      AdminCall call, String patient, long placedAtMillis) {
+    AccessOperation change = new AccessOperation.ReleaseLegalHold(placedAtMillis);
+    return runOnLoop(
+        () ->
+            directories
+                .runCall(call, Target.ofPatient(patient), change)
+                .thenApply(
+                    result -> {
+                      if (result.outcome().status() == AccessOutcome.Status.OUTDATED) {
+                        throw new ApiException(
+                            ErrorCode.CONFLICT,
+                            "patient "
+                                + patient
+                                + " has another legal hold than that of placedAt; read it again");
+                      }
+                      return requirePatient(patient, result);
+                    }));
+  }
+
+  @Override
+  public CompletableFuture<LegalHoldStatus> readLegalHold(String patient) {
     return runOnLoop(() -> purges.readLegalHold(patient));
   }
 

@@ -33,7 +33,7 @@ import io.epochsync.core.team.DeviceSync;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ErrorCode;
 import java.util.List;
-import java.util.Optional;
+import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -185,8 +185,12 @@ public final class Purges {
             : PurgeDecider.decidePurge(state, home, query.records).findings());
   }
 
-  CompletableFuture<Optional<LegalHold>> readLegalHold(String patient) {
-    return readHoldStatus(patient).thenApply(status -> Optional.ofNullable(status.hold));
+  CompletableFuture<AdminService.LegalHoldStatus> readLegalHold(String patient) {
+    return readHoldStatus(patient)
+        .thenApply(
+            status ->
+                new AdminService.LegalHoldStatus(
+                    status.hold, Objects.requireNonNull(status.patient).isPurged()));
   }
 
   private CompletableFuture<HoldStatus> readHoldStatus(String patient) {
