@@ -8,6 +8,6 @@ Found by an independent tester (a model). Pushes had filled one follower's disk 
 
 **Rejected.** A limit of 128 MiB, which the missed entries of the case exceeded. Refusing pushes as soon as one follower lacks disk. Only that bounds the missed entries, but one fault would then stop all writes.
 
-**Test.** `DiskFaultTest.followerThatIsLowOnSpaceUsesItsReserveOnlyForAMajority`.
+**Test.** `DiskFaultTest.followerThatIsLowOnSpaceUsesItsReserveOnlyForAMajority`. `cases/operations/full_follower_with_large_backlog` shows the open part, and is expected to fail.
 
 **Cost.** One more flag in a heartbeat's response. A required node stops new data of other partitions down to 32 MiB.
