@@ -518,15 +518,9 @@ final class BackupTest {
     runOnce(DAY);
     long byteCount = readNewestState().rawBytes();
     blockStream(NORTH.partition());
-    source.cursorKeys = List.of();
     source.writeRecord("p1", "visit");
 
     interruptRunWhen(() -> readNewestState().rawBytes() > byteCount);
-    archive.readSegments(
-        readNewestState(),
-        segment ->
-            assertThat(segment.manifest() == null || !segment.manifest().cursorKeys().isEmpty())
-                .isTrue());
     restoreBackup(archive);
 
     assertThat(target.listRecords("p1")).containsExactly("chart", "visit");

@@ -3,7 +3,6 @@ package io.epochsync.backup;
 import io.epochsync.backup.restore.RestoreTarget;
 import io.epochsync.backup.writer.ExportSource;
 import io.epochsync.core.command.Command;
-import io.epochsync.core.cursor.CursorKey;
 import io.epochsync.core.directory.PatientEntry;
 import io.epochsync.core.export.BackupCatalog;
 import io.epochsync.core.export.ExportRecord;
@@ -40,7 +39,6 @@ final class InMemoryCluster implements ExportSource, RestoreTarget {
   volatile long clockOffsetMillis;
   volatile int lostNodeCount;
   volatile boolean isClosed;
-  volatile List<CursorKey> cursorKeys = List.of(new CursorKey(1, new byte[32]));
   volatile int maxBatchBytes;
 
   private List<ClusterManifest.Restore> restores = List.of();
@@ -63,7 +61,7 @@ final class InMemoryCluster implements ExportSource, RestoreTarget {
     return new ClusterManifest(
         TestCluster.DATA_ID,
         TestCluster.PARTITION_COUNT,
-        cursorKeys,
+        List.of(),
         restores,
         List.of(TestCluster.NORTH, TestCluster.SOUTH),
         progress,

@@ -786,8 +786,6 @@ paths:
       operationId: readManifest
       summary: Read the teams, keys and histories for epochsync backup, in the format of this release
       security: [{token: ["admin:export"]}, {token: ["admin:cluster"]}]
-      parameters:
-        - {name: keysOptional, in: query, description: "Leave out the cursor keys, instead of failing, while the caller's directory is unavailable", schema: {type: boolean}}
       responses:
         "200":
           description: Success

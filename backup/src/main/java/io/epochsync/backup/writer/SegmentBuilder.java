@@ -52,7 +52,6 @@ public final class SegmentBuilder {
   private long manifestMillis;
   private long segmentMillis;
   private int patientReadCount;
-  private boolean hasCheckedLoss;
   private boolean isReadingManifest;
   private boolean hasEnded;
 
@@ -211,20 +210,14 @@ public final class SegmentBuilder {
       hasEnded = true;
       return;
     }
-    boolean hasLostNode = getLostNodeCount(manifest) > lostNodeCount;
-    if (hasLostNode || !hasCheckedLoss) {
-      hasCheckedLoss = true;
-      lostNodeCount = getLostNodeCount(manifest);
-      guard.recordLoss(hasLostNode);
-    }
-    // A manifest without keys confirms the history, but a restore could not use it.
-    if (manifest.cursorKeys().isEmpty()) {
-      guard.recordManifest(false, checkNumber);
-      return;
-    }
     manifestMillis = startMillis;
     byte[] encoded = ClusterManifest.CODEC.encode(manifest);
     boolean isChanged = !Arrays.equals(encoded, encodedManifest);
+    boolean hasLostNode = getLostNodeCount(manifest) > lostNodeCount;
+    if (hasLostNode || encodedManifest.length == 0) {
+      lostNodeCount = getLostNodeCount(manifest);
+      guard.recordLoss(hasLostNode);
+    }
     if (isChanged) {
       encodedManifest = encoded;
       changedManifest = manifest;

@@ -46,8 +46,7 @@ final class ClusterExport implements ExportMerger.Source, ExportSource, RestoreT
 
   @Override
   public ClusterManifest readManifest() throws IOException {
-    return ClusterManifest.CODEC.decode(
-        sendBinary("GET", "/cluster/manifest?keysOptional=true", new byte[0]));
+    return ClusterManifest.CODEC.decode(sendBinary("GET", "/cluster/manifest", new byte[0]));
   }
 
   @Override

@@ -45,7 +45,6 @@ final class SuspensionIT {
         assertStatus(cluster, availableUser, path, 403);
         assertStatus(cluster, operator, path, 503);
       }
-      assertStatus(cluster, operator, "cluster/manifest?keysOptional=true", 200);
       assertStatus(cluster, unavailableUser, "teams", 503);
       assertStatus(cluster, unavailableUser, "cluster", 403);
       assertStatus(cluster, operator, "cluster", 200);

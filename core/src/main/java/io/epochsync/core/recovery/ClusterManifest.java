@@ -11,7 +11,6 @@ import org.jspecify.annotations.Nullable;
  * What a backup needs of the controller's state.
  *
  * @param dataId seeds the stored hashes and the cursors, so a restored cluster keeps it
- * @param cursorKeys empty if the reader's directory partition is unavailable
  * @param restores the earlier restores, oldest first
  * @param progress null unless the cluster was created for a restore
  * @param lostNodeCount the nodes that were declared lost, or null if that is not recorded
@@ -70,11 +69,6 @@ public record ClusterManifest(
         progress,
         lostNodeCount,
         isClosed);
-  }
-
-  public ClusterManifest withoutKeys() {
-    return new ClusterManifest(
-        dataId, partitionCount, List.of(), restores, teams, progress, lostNodeCount, isClosed);
   }
 
   public ClusterManifest withLostNodeCount(int count) {

@@ -1,6 +1,5 @@
 package io.epochsync.server.api;
 
-import io.epochsync.cluster.api.ApiCalls;
 import io.epochsync.core.export.BackupCatalog;
 import io.epochsync.core.model.RecordCodec;
 import io.epochsync.core.recovery.ClusterManifest;
@@ -32,7 +31,7 @@ final class BackupRoutes {
     return List.of(
         Route.create("PUT /v1/admin/export/backups", this::reportBackups, Permission.EXPORT),
         Route.create(
-            "GET /v1/admin/cluster/manifest?keysOptional",
+            "GET /v1/admin/cluster/manifest",
             request ->
                 services
                     .cluster()
@@ -79,8 +78,8 @@ final class BackupRoutes {
   }
 
   /**
-   * Unlike other cluster calls, this returns the cursor keys only after the caller's directory has
-   * answered the suspension check. A cluster that awaits its restore has no user directory yet.
+   * A manifest has the cursor keys, so unlike other cluster calls, this never skips the suspension
+   * check. A cluster that awaits its restore has no user directory yet.
    */
   private CompletableFuture<Response> respondWithManifest(
       Request request, ClusterManifest manifest) {
@@ -88,14 +87,7 @@ final class BackupRoutes {
         manifest.isAwaitingRestore()
             ? CompletableFuture.allOf()
             : services.admin().get().authorizeUser(request.getActor());
-    return authorization
-        .thenApply(_ -> encodeManifest(manifest))
-        .exceptionallyCompose(
-            failure ->
-                "true".equals(request.findQuery("keysOptional"))
-                        && ApiCalls.toApiException(failure).getCode() == ErrorCode.UNAVAILABLE
-                    ? CompletableFuture.completedFuture(encodeManifest(manifest.withoutKeys()))
-                    : CompletableFuture.failedFuture(failure));
+    return authorization.thenApply(_ -> encodeManifest(manifest));
   }
 
   private CompletableFuture<Response> writeRestoreBatch(Request request) {

@@ -29,6 +29,8 @@ import org.jspecify.annotations.Nullable;
  * suspension. Owned by the event loop.
  */
 public final class SuspensionFence {
+  private static final long LOOKUP_SILENCE_MILLIS = 500;
+
   private final EventLoop loop;
   private final ClusterView view;
   private final PartitionRouter router;
@@ -64,9 +66,14 @@ public final class SuspensionFence {
             .filter(PartitionReplica::isServing)
             .map(replica -> replica.gate)
             .toList();
-    return gates.stream().anyMatch(gate -> gate.administrators.isAuthorized(user) && gate.isOpen())
-        ? CompletableFuture.allOf()
-        : lookUpUser(user, gates);
+    if (gates.stream().anyMatch(gate -> isAuthorizedBy(gate, user))) {
+      return CompletableFuture.allOf();
+    }
+    CompletableFuture<Void> authorization = new CompletableFuture<>();
+    EventLoop.Timer fallback =
+        loop.schedule(LOOKUP_SILENCE_MILLIS, () -> reopenGates(user, authorization));
+    Futures.forwardResult(loop, lookUpUser(user, gates), authorization);
+    return authorization.whenComplete((_, _) -> fallback.cancel());
   }
 
   /**
@@ -112,6 +119,27 @@ public final class SuspensionFence {
               requireNotSuspended(user, listing.suspendedTeams() != null);
               return listing.entry();
             });
+  }
+
+  private static boolean isAuthorizedBy(SendGate gate, String user) {
+    return gate.administrators.isAuthorized(user) && gate.isOpen();
+  }
+
+  /** A new lease makes a gate's cache current again, without the directory of {@code user}. */
+  private void reopenGates(String user, CompletableFuture<Void> authorization) {
+    for (PartitionReplica replica : replicas.values()) {
+      if (replica.isServing() && replica.gate.administrators.isAuthorized(user)) {
+        Futures.onComplete(
+            loop,
+            replica.leases.acquire(),
+            _ -> {
+              if (isAuthorizedBy(replica.gate, user)) {
+                authorization.complete(null);
+              }
+            },
+            _ -> {});
+      }
+    }
   }
 
   private CompletableFuture<Void> lookUpUser(String user, List<SendGate> gates) {
