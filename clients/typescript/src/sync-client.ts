@@ -18,6 +18,7 @@ import { TaskRunner } from './sync/task-runner.js';
 import type { Transport } from './sync/transport.js';
 
 const MAX_FLUSH_INTERVAL_MILLIS = 10_000;
+const WIPE_MESSAGE = 'the store is being wiped';
 
 interface CallOptions {
   readonly signal?: AbortSignal;
@@ -38,6 +39,8 @@ export class SyncClient {
   private context: SyncContext;
   private followingSession: SyncSession | undefined;
   private syncSession: SyncSession | undefined;
+  /** A `sync` fails if this changes while it waits for its turn. */
+  private wipeCount = 0;
   private shouldFollow = false;
   private isClosed = false;
 
@@ -87,8 +90,12 @@ export class SyncClient {
    * writes are answered and the client has everything that was acknowledged before this call.
    */
   sync({ signal }: CallOptions = {}): Promise<void> {
+    const { wipeCount } = this;
     return this.syncMutex.runWithPermit(async () => {
       this.checkOpen();
+      if (wipeCount !== this.wipeCount) {
+        throw createAbortError(WIPE_MESSAGE);
+      }
       throwIfAborted(signal);
       const session = (this.syncSession = new SyncSession(this.context, false));
       const abortSession = (): void => void session.stop(getAbortReason(signal));
@@ -204,7 +211,7 @@ export class SyncClient {
   }
 
   /**
-   * Stops all requests and erases the store, which then accepts any user and device. A running `sync`
+   * Stops all requests and erases the store, which then accepts any user and device. Each pending `sync`
    * fails. Without `force`, throws `UnsentWritesError` and erases nothing if the store has the only copy of a
    * write: a queued or rejected one. Throws `UnverifiedWritesError` for an answered one, unless a `sync` has
    * succeeded in the last 10 s.
@@ -214,7 +221,8 @@ export class SyncClient {
       throw new TypeError(`force is ${String(force)}, expected true or false`);
     }
     await this.database.checkCanWipe(force);
-    const reason = createAbortError('the store is being wiped');
+    this.wipeCount++;
+    const reason = createAbortError(WIPE_MESSAGE);
     void this.syncSession?.stop(reason);
     this.callRunners.forEach((runner) => void runner.stop(reason));
     await this.syncMutex.runWithPermit(async () => {

@@ -138,7 +138,9 @@ export class DeviceRecord {
 
   writeRowsThatOutliveWipe(): void {
     this.batch.metadata.set(STORE_ID_KEY, this.storeId ?? null);
-    this.writeLastKeyMillis();
+    if (this.lastKeyMillis > 0) {
+      this.writeLastKeyMillis();
+    }
   }
 
   private writeLastKeyMillis(): void {

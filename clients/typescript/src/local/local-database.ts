@@ -81,6 +81,7 @@ export class LocalDatabase {
         state.device.bindOwner(owner);
         state.addMissingHistories();
       });
+      await this.trySaveClock();
     });
   }
 
@@ -131,6 +132,7 @@ export class LocalDatabase {
   flush(): Promise<void> {
     return this.runExclusive(async () => {
       await this.hideExpiredTeams();
+      await this.trySaveClock();
       await this.runDeferrable(() => undefined);
     });
   }
@@ -144,12 +146,17 @@ export class LocalDatabase {
     return this.read((state) => state.checkCanWipe(force, this.lastSyncSuccessMillis));
   }
 
-  /** Erases the store, unless `checkCanWipe` throws. */
+  /** Erases the store, unless `checkCanWipe` throws. If the store fails, it hides the teams. */
   wipe(force: boolean): Promise<void> {
     return this.runExclusive(async () => {
       await this.runTransaction((state) => {
         state.checkCanWipe(force, this.lastSyncSuccessMillis);
-        state.eraseAll(this.metadata.keys());
+        state.eraseAll(this.metadata);
+      }).catch(async (error: unknown) => {
+        if (error instanceof StoreError) {
+          await this.runDeferrable((state) => state.hideTeams(state.replica.teams.keys()));
+        }
+        throw error;
       });
       this.state = this.createState();
     });
@@ -159,6 +166,7 @@ export class LocalDatabase {
     return this.mutex.runWithPermit(async () => {
       if (!this.isClosed) {
         this.isClosed = true;
+        await this.trySaveClock();
         if (this.deferredActions.length > 0 || this.state?.queue.isEmpty() === false) {
           // An empty transaction detects a deleted database, and then stores the writes again.
           await this.runTransaction(() => undefined).catch((error: unknown) =>
@@ -183,6 +191,19 @@ export class LocalDatabase {
     const teams = this.state?.listExpiredTeams() ?? [];
     if (teams.length > 0) {
       await this.runDeferrable((state) => state.hideTeams(teams));
+    }
+  }
+
+  /** After a failure, the clock in memory stays right, and the next flush tries again. */
+  private async trySaveClock(): Promise<void> {
+    try {
+      if (this.state?.isClockSaveDue()) {
+        await this.runTransaction((state) => state.saveClockIfDue());
+      }
+    } catch (error) {
+      if (!(error instanceof StoreError)) {
+        throw error;
+      }
     }
   }
 

@@ -7,6 +7,8 @@ import type { ValidEdit } from '../protocol/mutation.js';
 import { WriteBatch } from '../store/store.js';
 import type { Store } from '../store/store.js';
 import { DeviceRecord } from './device-record.js';
+import { OfflineClock, parseClockRow } from './offline-clock.js';
+import type { ClockPolicy, ClockRow } from './offline-clock.js';
 import { applyPage, applyRemovals } from './page-applier.js';
 import type { PageOutcome } from './page-applier.js';
 import { PatientViews } from './patient-views.js';
@@ -14,6 +16,7 @@ import type { PatientView } from './patient-views.js';
 import { RecentSaves } from './recent-saves.js';
 import { Replica } from './replica.js';
 import type { TeamReplica } from './replica.js';
+import { addFormatVersion } from './store-format.js';
 import { isStoredOnServer, UploadQueue } from './upload-queue.js';
 import type { QueuedMutation } from './upload-queue.js';
 import { WriteReplayer } from './write-replayer.js';
@@ -22,10 +25,8 @@ import { WriteTracker } from './write-tracker.js';
 /** How long a successful sync proves that no restore has lost an answered write. */
 const MAX_SYNC_AGE_MILLIS = 10_000;
 
-/** The clock, the age at which a team stops being shown, and the conflict policies. */
-export interface LocalPolicy {
-  readonly getNowMillis: () => number;
-  readonly maxOfflineDurationMillis: number;
+/** The clock policy and the conflict policies. */
+export interface LocalPolicy extends ClockPolicy {
   readonly conflictRules?: ConflictRules;
 }
 
@@ -40,6 +41,8 @@ export class LocalState {
   readonly writes: WriteTracker;
   readonly device: DeviceRecord;
   readonly replayer: WriteReplayer;
+  readonly clock: OfflineClock;
+  private savedClock: ClockRow;
   private readonly saves: RecentSaves;
 
   private readonly views: PatientViews;
@@ -47,7 +50,7 @@ export class LocalState {
   private readonly changedPatients = new Set<string>();
   private reportedVisibleTeams: ReadonlySet<string>;
 
-  /** @param previous the state that this one replaces, whose saves and visible teams it keeps */
+  /** @param previous the state that this one replaces, whose clock, saves and visible teams it keeps */
   constructor(
     store: Store,
     metadata: ReadonlyMap<string, string>,
@@ -56,6 +59,14 @@ export class LocalState {
   ) {
     const { batch, changedPatients } = this;
     const replica = (this.replica = new Replica(store, batch, changedPatients, metadata));
+    this.savedClock = parseClockRow(metadata);
+    this.clock =
+      previous?.clock ??
+      new OfflineClock(
+        policy,
+        this.savedClock,
+        Array.from(replica.teams.values(), ({ header }) => header.lastSyncMillis),
+      );
     const queue = (this.queue = new UploadQueue(batch, metadata));
     const keys = queue.listAll().map(({ key }) => key);
     const device = (this.device = new DeviceRecord(batch, metadata, keys));
@@ -181,7 +192,30 @@ export class LocalState {
     return !this.device.owner && (this.replica.teams.size > 0 || this.queue.hasLegacyMutations);
   }
 
-  applyPage(team: string, answeredCursor: string | null, page: Page): PageOutcome {
+  isClockSaveDue(): boolean {
+    return (
+      this.clock.isSaveDue(this.savedClock) &&
+      [...this.replica.teams.values()].some(({ header }) => header.lastSyncMillis !== 0)
+    );
+  }
+
+  saveClockIfDue(): void {
+    if (this.isClockSaveDue()) {
+      this.savedClock = this.clock.writeRow(this.batch);
+    }
+  }
+
+  /**
+   * Applies `page`, which can have waited in a buffer for any time.
+   *
+   * @param requestMillis the time of `clock` at its request, after which the server sent it
+   */
+  applyPage(
+    team: string,
+    answeredCursor: string | null,
+    page: Page,
+    requestMillis: number,
+  ): PageOutcome {
     const wasResyncing = this.replica.teams.get(team)?.header.isResyncing === true;
     if (answeredCursor === this.replica.getCursor(team)) {
       this.replayer
@@ -191,10 +225,11 @@ export class LocalState {
     const resyncedPatients = page.events.some(isTeamResync)
       ? this.listPatientsWithWrites(team)
       : [];
-    const outcome = applyPage(this.replica, team, answeredCursor, page, this.policy.getNowMillis());
+    const outcome = applyPage(this.replica, team, answeredCursor, page, requestMillis);
     if (outcome.type === 'stale') {
       return outcome;
     }
+    this.saveClockIfDue();
     this.awaitStates(team, resyncedPatients, page);
     this.reconcileWrites(team, outcome.notices, wasResyncing && !page.hasMore);
     for (const event of page.events) {
@@ -213,7 +248,7 @@ export class LocalState {
   /**
    * Applies only the removals of pages that follow `answeredCursor` and could not be stored.
    *
-   * @param completeMillis when the team got the last of its removals, or 0 if there may be more
+   * @param completeMillis the time of `clock` at the request, or 0 if there may be more
    */
   applyRemovals(
     teamId: string,
@@ -228,6 +263,7 @@ export class LocalState {
       const team = this.replica.teams.get(teamId);
       if (team?.header.lastSyncMillis === 0) {
         this.replica.updateTeam(team, { lastSyncMillis: completeMillis });
+        this.saveClockIfDue();
       }
     }
   }
@@ -280,24 +316,29 @@ export class LocalState {
     }
   }
 
-  /** Deletes every row but the store's ID and newest key timestamp. This state must then be replaced. */
-  eraseAll(storedMetadataKeys: Iterable<string>): void {
+  /**
+   * Deletes every row but the store's ID, format version and newest key timestamp. This state must
+   * then be replaced. It writes no row that is unchanged, because a browser over its quota only deletes.
+   */
+  eraseAll(storedMetadata: ReadonlyMap<string, string>): void {
     [...this.replica.teams.values()].forEach((team) => this.replica.removeTeam(team));
     this.queue.listPatients().forEach((patient) => this.changedPatients.add(patient));
-    for (const key of [...storedMetadataKeys, ...this.batch.metadata.keys()]) {
+    for (const key of [...storedMetadata.keys(), ...this.batch.metadata.keys()]) {
       this.batch.metadata.set(key, null);
     }
     this.device.writeRowsThatOutliveWipe();
+    addFormatVersion(this.batch, storedMetadata);
+    for (const [key, value] of this.batch.metadata) {
+      if (value === storedMetadata.get(key)) {
+        this.batch.metadata.delete(key);
+      }
+    }
     this.saves.forgetAll(this.device.lastKeyMillis);
     this.batch.erasesData = true;
   }
 
   private isVisible({ header: { lastSyncMillis } }: TeamReplica): boolean {
-    const { getNowMillis, maxOfflineDurationMillis } = this.policy;
-    // The absolute value keeps a clock that is set far back from showing a team forever.
-    return (
-      lastSyncMillis !== 0 && Math.abs(getNowMillis() - lastSyncMillis) <= maxOfflineDurationMillis
-    );
+    return lastSyncMillis !== 0 && !this.clock.hasExpired(lastSyncMillis);
   }
 
   private getVisibleTeamIds(): Set<string> {

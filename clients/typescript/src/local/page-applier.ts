@@ -24,7 +24,7 @@ export function applyPage(
   teamId: string,
   answeredCursor: string | null,
   page: Page,
-  nowMillis: number,
+  requestMillis: number,
 ): PageOutcome {
   const notices: Notice[] = [];
   if (answeredCursor !== replica.getCursor(teamId)) {
@@ -51,7 +51,7 @@ export function applyPage(
   }
   replica.updateTeam(team, {
     cursor: page.cursor,
-    lastSyncMillis: hasAllRemovals(page) ? nowMillis : team.header.lastSyncMillis,
+    lastSyncMillis: hasAllRemovals(page) ? requestMillis : team.header.lastSyncMillis,
     isResyncing: team.header.isResyncing && page.hasMore,
     awaitedPatients: page.hasMore ? team.header.awaitedPatients : undefined,
   });

@@ -11,7 +11,7 @@ interface TeamHeader {
   cursor: string | null;
   /** The last cursor that a gap has cleared. */
   gapCursor?: string | null;
-  /** When the client last had every removal of the team, or 0. */
+  /** The offline clock's time at the last request that returned every removal of the team, or 0. */
   lastSyncMillis: number;
   /** Whether a resync has deleted the team's patients and has not reached its last page. */
   isResyncing: boolean;
@@ -168,6 +168,8 @@ export class Replica {
     }
     this.purgedPatients.add(patient);
     this.batch.metadata.set(`purged/${patient}`, '');
+    // Even without a copy, the files can have remnants of the patient's rows.
+    this.batch.erasesData = true;
     this.teams.forEach((team) => {
       this.removePatient(team, patient);
     });
@@ -180,12 +182,12 @@ export class Replica {
     }
     this.addPurgedRecord(patient, record);
     this.batch.metadata.set(`purged/${patient}/${record}`, '');
+    this.batch.erasesData = true;
     for (const team of this.teams.values()) {
       for (const kind of COPY_KINDS) {
         const copy = team[kind].get(patient);
         if (copy) {
           copy.hasPurgedRecord = true;
-          this.batch.erasesData = true;
           this.markDirty(team, kind, patient, copy);
         }
       }

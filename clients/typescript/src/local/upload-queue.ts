@@ -239,7 +239,10 @@ export class UploadQueue {
     const entry = this.findEntry(mutation.key);
     if (entry) {
       this.unindexMutation(mutation);
-      this.uncheckedKeys.delete(mutation.key);
+      if (this.uncheckedKeys.delete(mutation.key)) {
+        // Its text may be purged, which no page will report.
+        this.batch.erasesData = true;
+      }
       this.batch.metadata.set(`${KEY_PREFIX}${entry.sequenceNumber}`, null);
     }
   }

@@ -46,7 +46,7 @@ class SqliteStore implements Store {
   private readonly disk: DiskSpace | undefined;
   private readonly markers: SqliteMarker[] = [];
   private nextMaintenanceMillis = 0;
-  /** Whether the files are known to have no remnant of an erased row. */
+  /** Whether the files are known to have no remnant of an erased row or of a failed commit. */
   private isErased = false;
 
   constructor(
@@ -170,7 +170,7 @@ class SqliteStore implements Store {
     }
     try {
       this.driver.executeScript(`PRAGMA secure_delete = ${zeroesPages ? 'ON' : 'OFF'}`);
-      this.driver.runTransaction(write);
+      this.runTransaction(write);
       return true;
     } catch (error) {
       // An exceeded quota is an I/O error.
@@ -185,7 +185,17 @@ class SqliteStore implements Store {
 
   private writeWithoutZeroing(batch: WriteBatch): void {
     this.driver.executeScript('PRAGMA secure_delete = FAST');
-    this.driver.runTransaction(() => this.tables.writeBatch(batch));
+    this.runTransaction(() => this.tables.writeBatch(batch));
+  }
+
+  private runTransaction(write: () => void): void {
+    try {
+      this.driver.runTransaction(write);
+    } catch (error) {
+      // The log can keep the transaction's text.
+      this.isErased = false;
+      throw error;
+    }
   }
 
   /** Frees the log's space, unless the database file has no space for the log's pages. */

@@ -6,6 +6,8 @@ type Table = (typeof TABLES)[number];
 
 /** The value of `user_version` from the commit of an erasure until the start of its rewrite. */
 const REWRITE_DUE = 1;
+/** Its value otherwise. Earlier releases left 0, after a rewrite that could keep remnants. */
+const REWRITE_NOT_DUE = 2;
 const CREATE_TABLES = `
   CREATE TABLE IF NOT EXISTS metadata (key TEXT PRIMARY KEY, value TEXT NOT NULL) WITHOUT ROWID;
   CREATE TABLE IF NOT EXISTS segments (key TEXT PRIMARY KEY, value BLOB NOT NULL);`;
@@ -18,9 +20,10 @@ const MAX_ROWS_PER_STEP = 4096;
  * that writes must run in a transaction.
  *
  * `secure_delete` zeroes a page that becomes free, but a live page can keep a stale copy of a row
- * that has moved. So a rewrite moves all rows from `old_TABLE` to a new `TABLE`, which frees every
- * page. It then allocates all free pages to `filler` and frees them again. Unlike `VACUUM`, it needs
- * the disk space and the memory of only one step. Between steps, a row is in one of the two tables.
+ * that has moved, or of the content that it had before it was reused. So a rewrite allocates all free
+ * pages to `filler` and frees them again. It then moves all rows from `old_TABLE` to a new `TABLE`,
+ * which thus has only zeroed pages, and frees every other page. Unlike `VACUUM`, it needs the disk
+ * space and the memory of only one step. Between steps, a row is in one of the two tables.
  */
 export class SqliteTables {
   private readonly statements = new Map<string, SqliteStatement>();
@@ -57,13 +60,14 @@ export class SqliteTables {
         }
       }
     }
-    if (batch.erasesData) {
+    // A commit between two steps can free pages without zeroing them, which a later step reuses.
+    if (batch.erasesData || this.isRewriteRunning()) {
       this.driver.executeScript(`PRAGMA user_version = ${REWRITE_DUE}`);
     }
   }
 
   isRewritePending(): boolean {
-    return this.readPragma('user_version') === REWRITE_DUE || this.hasTable('filler');
+    return this.readPragma('user_version') !== REWRITE_NOT_DUE || this.isRewriteRunning();
   }
 
   /** Advances the pending rewrite by about `maxBytes`, or one row. Requires `secure_delete`. */
@@ -75,12 +79,14 @@ export class SqliteTables {
       this.zeroFreePages(maxBytes);
     } else {
       this.driver.executeScript(`
-        ${TABLES.map((name) => `ALTER TABLE ${name} RENAME TO old_${name};`).join('')}
-        ${CREATE_TABLES}
         CREATE TABLE filler (value BLOB);
         INSERT INTO filler (rowid, value) VALUES (0, NULL);
-        PRAGMA user_version = 0;`);
+        PRAGMA user_version = ${REWRITE_NOT_DUE};`);
     }
+  }
+
+  private isRewriteRunning(): boolean {
+    return this.hasTable('filler') || TABLES.some((name) => this.hasTable(`old_${name}`));
   }
 
   private moveRows(table: Table, maxBytes: number): void {
@@ -110,12 +116,15 @@ export class SqliteTables {
     }
   }
 
-  /** `filler` grows for as long as it has row 0, and then shrinks. */
+  /** `filler` grows for as long as it has row 0, and then shrinks. Its end starts the move. */
   private zeroFreePages(maxBytes: number): void {
     const firstRowId = this.prepare('SELECT min(rowid) FROM filler')()[0]?.[0] ?? null;
     const freePageCount = this.readPragma('freelist_count');
     if (firstRowId === null) {
-      this.driver.executeScript('DROP TABLE filler');
+      this.driver.executeScript(`
+        DROP TABLE filler;
+        ${TABLES.map((name) => `ALTER TABLE ${name} RENAME TO old_${name};`).join('')}
+        ${CREATE_TABLES}`);
     } else if (firstRowId === 0 && freePageCount > 0) {
       // An overflow page has a header of 4 bytes.
       const freeBytes = freePageCount * (this.readPragma('page_size') - 4);

@@ -12,21 +12,34 @@ const REMOVAL_PAGE_BYTES = 16 << 10;
 /** Pulls and applies the removals of `team` without a token, until there are no more. */
 export async function pullRemovals(attempt: Attempt, team: string): Promise<void> {
   for (let previousCursor; ;) {
-    const { cursor, user, device } = await attempt.database.read((state) => ({
+    const { cursor, requestMillis, user, device } = await attempt.database.read((state) => ({
       cursor: state.replica.getCursor(team),
+      requestMillis: state.clock.getTimeMillis(),
       ...state.device.owner,
     }));
     if (cursor === null || cursor === previousCursor || !user || !device) {
       return;
     }
-    const page = await requestRemovals(attempt, team, cursor, { user, device });
-    if (!page) {
-      return;
-    }
-    // With hasMore, the page neither extends the offline duration nor counts as current.
-    const batches = [[{ ...page, hasMore: true }]];
-    await new PageWriter(attempt, team, cursor, []).storeBatches(batches).next();
+    const pullAfter = (start: string): AsyncGenerator<Page[]> =>
+      readRemovalPage(attempt, team, start, { user, device });
+    await new PageWriter(attempt, team, cursor, requestMillis, [])
+      .storeBatches(pullAfter(cursor), pullAfter)
+      .next();
     previousCursor = cursor;
+  }
+}
+
+/** Yields the next page of removals, if there is one. */
+async function* readRemovalPage(
+  attempt: Attempt,
+  team: string,
+  cursor: string,
+  identity: Identity,
+): AsyncGenerator<Page[]> {
+  const page = await requestRemovals(attempt, team, cursor, identity);
+  if (page) {
+    // With hasMore, the page neither extends the offline duration nor counts as current.
+    yield [{ ...page, hasMore: true }];
   }
 }
 

@@ -7,6 +7,8 @@ import { hasAllRemovals, isRemoval } from '../protocol/events.js';
 import type { Page } from '../protocol/events.js';
 import type { Attempt } from './attempt.js';
 
+type Batches = AsyncIterable<Page[]> | Page[][];
+
 interface PageResult {
   readonly page: Page;
   readonly outcome: PageOutcome;
@@ -16,6 +18,7 @@ interface PageResult {
 export class PageWriter {
   /**
    * @param cursor the cursor of the request, and then of the last stored page
+   * @param requestMillis the offline clock's time before the request
    * @param appliedMutations the writes that were acknowledged before the request
    * @param minVersions the copies of `team` that were outdated before the request
    */
@@ -23,6 +26,7 @@ export class PageWriter {
     private readonly attempt: Pick<Attempt, 'database' | 'listeners'>,
     private readonly team: string,
     public cursor: string | null,
+    readonly requestMillis: number,
     private appliedMutations: readonly QueuedMutation[],
     private readonly minVersions: ReadonlyMap<string, number> = new Map(),
   ) {}
@@ -31,19 +35,24 @@ export class PageWriter {
    * Stores each of `batches` in one transaction, up to its first page that is not `applied`, and then
    * yields those pages with their outcomes.
    *
-   * If the store fails, all removals of the response still take effect before its error is thrown.
-   * The cursor then stays behind them, so the server does not take them as confirmed.
+   * If the store fails, all removals of the team still take effect before its error is thrown. The
+   * cursor then stays behind them, so the server does not take them as confirmed.
+   *
+   * @param pullAfter requests the pages after `cursor`, and must confirm nothing
    */
-  async *storeBatches(batches: AsyncIterable<Page[]> | Page[][]): AsyncGenerator<PageResult[]> {
+  async *storeBatches(
+    batches: Batches,
+    pullAfter?: (cursor: string) => Batches,
+  ): AsyncGenerator<PageResult[]> {
     const { database, listeners } = this.attempt;
     let storeError: StoreError | undefined;
+    let unsavedCursor: string | null = null;
     for await (const pages of batches) {
-      const applyRemovals = this.createRemovalAction(pages);
       try {
         if (!storeError) {
           const results = await database.transact(
             (state) => this.applyPages(state, pages),
-            applyRemovals,
+            this.createRemovalAction(pages),
           );
           for (const { page, outcome } of results) {
             this.cursor = page.cursor;
@@ -61,10 +70,18 @@ export class PageWriter {
         }
         storeError = error;
       }
-      // Without their pages' data, the removals may fit on the disk.
-      await database.transactOrDefer(applyRemovals);
-      if (pages.some(hasAllRemovals)) {
+      unsavedCursor = await this.storeRemovals(pages);
+      if (unsavedCursor === null) {
         break;
+      }
+    }
+    for (let previousCursor; pullAfter && unsavedCursor && unsavedCursor !== previousCursor;) {
+      previousCursor = unsavedCursor;
+      for await (const pages of pullAfter(previousCursor)) {
+        unsavedCursor = await this.storeRemovals(pages);
+        if (unsavedCursor === null) {
+          break;
+        }
       }
     }
     if (storeError) {
@@ -72,11 +89,18 @@ export class PageWriter {
     }
   }
 
+  /** Returns the cursor after `pages`, or null if no removal can follow them. */
+  private async storeRemovals(pages: readonly Page[]): Promise<string | null> {
+    // Without their pages' data, the removals may fit on the disk.
+    await this.attempt.database.transactOrDefer(this.createRemovalAction(pages));
+    return pages.some(hasAllRemovals) ? null : (pages[pages.length - 1]?.cursor ?? null);
+  }
+
   private applyPages(state: LocalState, pages: readonly Page[]): PageResult[] {
     const results = [];
     let { cursor } = this;
     for (const page of pages) {
-      const outcome = state.applyPage(this.team, cursor, page);
+      const outcome = state.applyPage(this.team, cursor, page, this.requestMillis);
       results.push({ page, outcome });
       if (outcome.type !== 'applied') {
         break;
@@ -93,8 +117,7 @@ export class PageWriter {
   private createRemovalAction(pages: readonly Page[]): DeferrableAction {
     const { team, cursor } = this;
     const notices = pages.flatMap(({ events }) => events.filter(isRemoval));
-    let completeMillis = pages.some(hasAllRemovals) ? undefined : 0;
-    return (state) =>
-      state.applyRemovals(team, cursor, notices, (completeMillis ??= state.policy.getNowMillis()));
+    const completeMillis = pages.some(hasAllRemovals) ? this.requestMillis : 0;
+    return (state) => state.applyRemovals(team, cursor, notices, completeMillis);
   }
 }

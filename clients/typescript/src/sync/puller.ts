@@ -71,11 +71,12 @@ export async function pullTeam(
 ): Promise<PullOutcome> {
   const { database, listeners, transport, route } = attempt;
   const writer = await database.read(
-    ({ replica, queue }) =>
+    ({ replica, queue, clock }) =>
       new PageWriter(
         attempt,
         team,
         replica.getCursor(team),
+        clock.getTimeMillis(),
         queue.listApplied(),
         replica.listOutdatedCopies(team),
       ),
@@ -95,10 +96,18 @@ export async function pullTeam(
     follow,
   };
   let hasUnconfirmedPurge = false;
+  let hasReachedHead = false;
   let lastPage: Page | undefined;
   try {
     for await (const results of writer.storeBatches(
       transport.pull(route.selectBaseUrl(), team, request),
+      (cursor) =>
+        transport.pull(route.selectBaseUrl(), team, {
+          ...request,
+          cursor,
+          isErasurePending: true,
+          follow: false,
+        }),
     )) {
       for (const { page, outcome } of results) {
         if (outcome.type === 'gap') {
@@ -124,10 +133,13 @@ export async function pullTeam(
           }
           if (
             (isErasurePending && !(await database.isErasurePending())) ||
-            (isHeartbeat && (await isMissingChanges(attempt, team)))
+            (isHeartbeat && (await isMissingChanges(attempt, team))) ||
+            (hasReachedHead &&
+              (await database.read(({ clock }) => clock.isStreamRenewalDue(writer.requestMillis))))
           ) {
             return 'incomplete';
           }
+          hasReachedHead = true;
         }
       }
       if (lastPage && shouldStop(lastPage)) {

@@ -75,6 +75,7 @@ class FixtureRunner {
   async openDatabase() {
     const policy = {
       getNowMillis: () => this.nowMillis,
+      getMonotonicMillis: () => 0,
       maxOfflineDurationMillis: MAX_OFFLINE_DURATION_MILLIS,
       storeTimeoutMillis: 60_000,
     };
@@ -137,7 +138,11 @@ class FixtureRunner {
       [events.map(summarizeEvent), cursor, hasMore],
     ];
     yield [
-      (await this.database.transact((state) => state.applyPage(team, answers, page))).type,
+      (
+        await this.database.transact((state) =>
+          state.applyPage(team, answers, page, state.clock.getTimeMillis()),
+        )
+      ).type,
       outcome,
     ];
   }

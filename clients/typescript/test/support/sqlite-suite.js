@@ -218,6 +218,58 @@ export function defineSqliteTests(openStore) {
     }
   });
 
+  it('has no remnant of a row whose earlier values were in pages that others reuse', async (context) => {
+    context.mock.method(DiskSpace.prototype, 'getFreeBytes', () => 400_000);
+    const path = createPath();
+    const store = await openStore(path);
+    context.after(() => store.close());
+    const keys = Array.from({ length: 200 }, (_, index) => String(index));
+    let seed = 1;
+    const getRandom = (bound) => (seed = (seed * 48_271) % 0x7fffffff) % bound;
+    let remainingStepCount = Infinity;
+    injectFullDisk(store, 'runRewriteStep', () => remainingStepCount-- <= 0);
+    await store.commit(createBatch(keys, Buffer.alloc(4100, 1)));
+    for (let round = 0; round < 24; round++) {
+      const text = `<erased ${round}>`;
+      for (let saveCount = 1 + getRandom(4); saveCount > 0; saveCount--) {
+        const value = Buffer.alloc(100 + getRandom(20_000), text);
+        await store.commit(createBatch([`copy/${saveCount}`], value));
+      }
+      const batch = createBatch(['copy/1', 'copy/2', 'copy/3', 'copy/4'], null);
+      batch.erasesData = false;
+      await store.commit(batch);
+
+      remainingStepCount = round % 2 === 0 ? Infinity : getRandom(12);
+      await eraseRow(store, 'copy/0');
+      await store.commit(createBatch([keys[round]], Buffer.alloc(4100 + getRandom(9000), 1)));
+      remainingStepCount = Infinity;
+      store.nextMaintenanceMillis = 0;
+      await store.commit(new WriteBatch());
+
+      assert.deepEqual([store.isErasureComplete(), hasText(path, text)], [true, false], text);
+    }
+  });
+
+  it('confirms nothing while the log has the text of a failed commit', async (context) => {
+    const path = createPath();
+    const store = await openStore(path);
+    context.after(() => store.close());
+    await store.commit(new WriteBatch());
+    store.driver.executeScript('PRAGMA cache_size = 10');
+    const error = createFullDiskError(store.driver);
+    const writeBatch = store.tables.writeBatch.bind(store.tables);
+    context.mock.method(store.tables, 'writeBatch', (batch) => {
+      writeBatch(batch);
+      throw error;
+    });
+
+    await assert.rejects(store.commit(createBatch(['key'], Buffer.alloc(300_000, '<failed>'))));
+
+    assert.deepEqual([store.isErasureComplete(), hasText(path, '<failed>')], [false, true]);
+    await store.commit(new WriteBatch());
+    assert.deepEqual([store.isErasureComplete(), hasText(path, '<failed>')], [true, false]);
+  });
+
   it('gives up the reserve file only for an erasure', async (context) => {
     const path = createPath();
     const store = await openStore(path);

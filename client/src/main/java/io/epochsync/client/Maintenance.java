@@ -2,9 +2,6 @@ package io.epochsync.client;
 
 import io.epochsync.client.runtime.Cancellable;
 import io.epochsync.client.store.StorageException;
-import java.util.HashSet;
-import java.util.LinkedHashSet;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The timers that also run offline: erasure of removed data, and notice of expired teams. */
@@ -17,7 +14,6 @@ final class Maintenance {
   private final SyncContext context;
   private final PatientReader patientReader;
   private final PageProcessor pageProcessor;
-  private Set<String> visibleTeams = new HashSet<>();
   private @Nullable Cancellable erasureTimer;
   private @Nullable Cancellable expiryTimer;
 
@@ -53,23 +49,13 @@ final class Maintenance {
   private void runPeriodicChecks() {
     // This completes an erasure that a crash interrupted or that failed.
     scheduleErasure();
-    runAndReport(this::notifyOfExpiredTeams);
+    // Listing the teams hides those that have expired, and notifies the listeners.
+    runAndReport(patientReader::listTeams);
+    context.offlineClock.trySaveIfDue();
     long intervalMillis =
         Math.min(
             EXPIRY_CHECK_INTERVAL_MILLIS, context.config.maxOfflineDuration().toMillis() / 2 + 1);
     expiryTimer = context.startTimer(intervalMillis, this::runPeriodicChecks);
-  }
-
-  private void notifyOfExpiredTeams() {
-    Set<String> stillVisibleTeams = new HashSet<>(patientReader.listTeams());
-    Set<String> patients = new LinkedHashSet<>();
-    for (String team : context.store.listTeams()) {
-      if (visibleTeams.contains(team) && !stillVisibleTeams.contains(team)) {
-        patients.addAll(context.store.listPatients(team));
-      }
-    }
-    visibleTeams = stillVisibleTeams;
-    context.notifyPatientsChanged(patients);
   }
 
   private void runAndReport(Runnable task) {

@@ -21,12 +21,15 @@ final class PageProcessor {
    * What a page changes.
    *
    * @param removedPatients those of {@code patients} that it removes from the team
+   * @param changedViews {@code patients}, and the admitted ones that appear or disappear with the
+   *     team
    * @param notices its removals and resyncs
    * @param completesRemovals whether no later page of the same pull has an older removal
    */
   private record Effects(
       Set<String> patients,
       Set<String> removedPatients,
+      Set<String> changedViews,
       List<Event> notices,
       boolean completesRemovals) {
     boolean clearsTeam() {
@@ -53,11 +56,17 @@ final class PageProcessor {
             .anyMatch(event -> event instanceof Event.Change || event instanceof Event.State);
   }
 
-  PageOutcome processPage(String team, @Nullable String answeredCursor, Page page) {
+  /**
+   * Applies {@code page}, which can have waited in a buffer for any time.
+   *
+   * @param requestMillis the offline clock's time at its request, after which the server sent it
+   */
+  PageOutcome processPage(
+      String team, @Nullable String answeredCursor, Page page, long requestMillis) {
     Effects effects = collectEffects(team, page);
     try {
       saveRemovals();
-      return storePage(team, answeredCursor, page, effects);
+      return storePage(team, answeredCursor, page, effects, requestMillis);
     } catch (StorageException e) {
       hideRemovals(team, page);
       if (context.unsavedRemovals.isEmpty()) {
@@ -65,7 +74,8 @@ final class PageProcessor {
       }
       // Once its removals are saved in small transactions, the rest of the page may fit.
       saveRemovals();
-      return storePage(team, effects.clearsTeam() ? null : answeredCursor, page, effects);
+      return storePage(
+          team, effects.clearsTeam() ? null : answeredCursor, page, effects, requestMillis);
     }
   }
 
@@ -76,7 +86,7 @@ final class PageProcessor {
     if (effects.completesRemovals()) {
       context.unsavedRemovals.markVerified(team);
     }
-    context.notifyPatientsChanged(effects.patients());
+    context.notifyPatientsChanged(effects.changedViews());
   }
 
   /** Deletes the data that is only hidden so far. */
@@ -95,16 +105,21 @@ final class PageProcessor {
   boolean tryEraseRemovedData() {
     try {
       eraseRemovedData();
-      return !writeQueue.hasUncheckedText();
+      return context.storage.isErasureComplete() && !writeQueue.hasUncheckedText();
     } catch (StorageException e) {
       return false;
     }
   }
 
   private PageOutcome storePage(
-      String team, @Nullable String answeredCursor, Page page, Effects effects) {
+      String team,
+      @Nullable String answeredCursor,
+      Page page,
+      Effects effects,
+      long requestMillis) {
     PageOutcome outcome =
-        context.store.runTransaction(() -> applyPage(team, answeredCursor, page, effects));
+        context.store.runTransaction(
+            () -> applyPage(team, answeredCursor, page, effects, requestMillis));
     if (!(outcome instanceof PageOutcome.Stale)) {
       if (effects.completesRemovals()) {
         context.unsavedRemovals.markVerified(team);
@@ -112,7 +127,7 @@ final class PageProcessor {
       for (Event notice : effects.notices()) {
         context.notifyListeners(listener -> listener.onNotice(team, notice));
       }
-      context.notifyPatientsChanged(effects.patients());
+      context.notifyPatientsChanged(effects.changedViews());
     }
     if (outcome instanceof PageOutcome.Gap gap) {
       context.notifyListeners(listener -> listener.onGap(team, gap.patient(), gap.detail()));
@@ -121,13 +136,18 @@ final class PageProcessor {
   }
 
   private PageOutcome applyPage(
-      String team, @Nullable String answeredCursor, Page page, Effects effects) {
+      String team,
+      @Nullable String answeredCursor,
+      Page page,
+      Effects effects,
+      long requestMillis) {
     PageOutcome outcome = applier.applyPage(team, answeredCursor, page);
     if (outcome instanceof PageOutcome.Stale) {
       return outcome;
     }
     if (effects.completesRemovals() && outcome instanceof PageOutcome.Applied) {
-      context.store.setLastSyncMillis(team, context.runtime.scheduler().getWallClockMillis());
+      context.store.setLastSyncMillis(team, requestMillis);
+      context.offlineClock.saveIfDue();
     }
     writeQueue.inspectPage(page.events(), effects.patients());
     if (!page.hasMore()) {
@@ -177,10 +197,13 @@ final class PageProcessor {
         }
       }
     }
-    Effects effects = new Effects(patients, removedPatients, notices, completesRemovals(page));
+    Set<String> changedViews = new LinkedHashSet<>(patients);
+    Effects effects =
+        new Effects(patients, removedPatients, changedViews, notices, completesRemovals(page));
     if (effects.clearsTeam()
         || (effects.completesRemovals() && !patientReader.isTeamVisible(team))) {
       patients.addAll(context.store.listPatients(team));
+      changedViews.addAll(patientReader.listStoredPatients(team));
     }
     if (effects.clearsTeam()) {
       removedPatients.addAll(patients);

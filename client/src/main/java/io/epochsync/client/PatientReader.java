@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -31,20 +32,19 @@ final class PatientReader {
   }
 
   /**
-   * Returns whether the team synced within {@code maxOfflineDuration} of the wall-clock time. Once
-   * it has not, it stays hidden until it syncs, whatever the clock says.
+   * Returns whether the team synced within {@code maxOfflineDuration}. Once it has not, it stays
+   * hidden until it syncs, whatever the clock says. The call that finds that out notifies the
+   * listeners.
    */
   boolean isTeamVisible(String team) {
     long lastSyncMillis = context.store.getLastSyncMillis(team);
     if (lastSyncMillis == 0 || context.unsavedRemovals.isTeamHidden(team)) {
       return false;
     }
-    // The absolute value keeps a clock that was set far back from extending the duration.
-    boolean hasExpired =
-        Math.abs(context.runtime.scheduler().getWallClockMillis() - lastSyncMillis)
-            > context.config.maxOfflineDuration().toMillis();
+    boolean hasExpired = context.offlineClock.hasExpired(lastSyncMillis);
     if (hasExpired) {
       context.unsavedRemovals.markUnverified(team);
+      context.notifyPatientsChanged(listStoredPatients(team));
     }
     return !hasExpired;
   }
@@ -69,6 +69,17 @@ final class PatientReader {
     patients.removeIf(
         patient -> context.unsavedRemovals.isCopyHidden(team, patient) || isOutdated(patient));
     return new ArrayList<>(patients);
+  }
+
+  /** Returns the patients that appear and disappear with {@code team}, visible or not. */
+  Set<String> listStoredPatients(String team) {
+    Set<String> patients = new LinkedHashSet<>(context.store.listPatients(team));
+    for (LocalWrite write : context.store.getWrites().listWrites()) {
+      if (team.equals(write.getAdmissionTeam())) {
+        patients.add(write.mutation().patient());
+      }
+    }
+    return patients;
   }
 
   /** Returns the visible copy with the highest version, or null. */

@@ -76,6 +76,6 @@ final class SingleCall<T> extends RequestLoop {
     if (timeoutTimer != null) {
       timeoutTimer.cancel();
     }
-    context.runCallback(completion);
+    context.runtime.scheduler().runCompletionTask(completion);
   }
 }

@@ -235,10 +235,13 @@ public final class SyncClient implements AutoCloseable {
       context.isClosed = true;
       engine.close("the client was closed");
       context.runtime.transport().close();
-      context.runtime.scheduler().close();
+      // Saving a removal notifies the listeners, so the scheduler is closed last.
       try (Storage storage = context.storage) {
+        context.offlineClock.trySaveIfDue();
         pageProcessor.saveRemovals();
         storage.completeErasure();
+      } finally {
+        context.runtime.scheduler().close();
       }
     }
   }

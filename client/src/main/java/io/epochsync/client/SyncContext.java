@@ -26,6 +26,7 @@ final class SyncContext {
   final Storage storage;
   final LocalStore store;
   final UnsavedRemovals unsavedRemovals;
+  final OfflineClock offlineClock;
   final Ownership ownership = new Ownership(this);
   final NodeHealth nodeHealth;
   final WatchSender watchSender;
@@ -56,6 +57,8 @@ final class SyncContext {
     this.storage = storage;
     this.store = new LocalStore(storage);
     this.unsavedRemovals = new UnsavedRemovals(storage, store);
+    this.offlineClock =
+        new OfflineClock(runtime.scheduler(), store, config.maxOfflineDuration().toMillis());
     this.nodeHealth = new NodeHealth(runtime.scheduler()::getMonotonicMillis);
     this.watchSender = new WatchSender(runtime.transport(), runtime.scheduler());
     this.peerWatcher = new PeerWatcher(watchSender);
@@ -87,9 +90,9 @@ final class SyncContext {
     };
   }
 
-  /** Runs application code later, without the lock. */
+  /** Runs application code without the lock, after the notifications so far. */
   void runCallback(Runnable callback) {
-    runtime.scheduler().schedule(0, callback);
+    runtime.scheduler().runListenerTask(callback);
   }
 
   void notifyListeners(Consumer<SyncListener> notification) {

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
@@ -40,6 +41,9 @@ final class SyncEngine implements RequestLoop.Observer {
     @Nullable Problem permanentProblem;
     @Nullable Problem lastProblem;
     @Nullable Cancellable timeoutTimer;
+
+    /** Completes {@link #future}. It is null until the sync is finished. */
+    @Nullable Runnable completion;
 
     Sync(long lastSequence, long startGeneration) {
       this.lastSequence = lastSequence;
@@ -131,11 +135,15 @@ final class SyncEngine implements RequestLoop.Observer {
         context.startTimer(
             timeoutMillis,
             () -> {
-              finishSync(
-                  sync,
-                  new SyncException(
-                      "sync did not finish within " + timeoutMillis + " ms",
-                      sync.permanentProblem != null ? sync.permanentProblem : sync.lastProblem));
+              if (sync.completion == null) {
+                finishSync(
+                    sync,
+                    new SyncException(
+                        "sync did not finish within " + timeoutMillis + " ms",
+                        sync.permanentProblem != null ? sync.permanentProblem : sync.lastProblem));
+              }
+              // A listener that blocks must not delay the result any longer.
+              startCompletion(sync);
               advance();
             });
     syncs.add(sync);
@@ -156,7 +164,10 @@ final class SyncEngine implements RequestLoop.Observer {
   /** Ends all requests and timers, and fails the unfinished syncs with {@code reason}. */
   void close(String reason) {
     context.isFollowing = false;
-    new ArrayList<>(syncs).forEach(sync -> finishSync(sync, new SyncException(reason, null)));
+    for (Sync sync : new ArrayList<>(syncs)) {
+      finishSync(sync, new SyncException(reason, null));
+      startCompletion(sync);
+    }
     calls.forEach(call -> call.fail(reason));
     cancelRequests();
     maintenance.close();
@@ -314,17 +325,18 @@ final class SyncEngine implements RequestLoop.Observer {
     if (failure == null && !sync.future.isDone()) {
       context.lastSyncSuccessMillis = context.runtime.scheduler().getWallClockMillis();
     }
-    if (sync.timeoutTimer != null) {
-      sync.timeoutTimer.cancel();
+    sync.completion =
+        failure == null
+            ? () -> sync.future.complete(null)
+            : () -> sync.future.completeExceptionally(failure);
+    context.runCallback(() -> startCompletion(sync));
+  }
+
+  private void startCompletion(Sync sync) {
+    synchronized (context) {
+      Objects.requireNonNull(sync.timeoutTimer).cancel();
+      context.runtime.scheduler().runCompletionTask(Objects.requireNonNull(sync.completion));
     }
-    context.runCallback(
-        () -> {
-          if (failure == null) {
-            sync.future.complete(null);
-          } else {
-            sync.future.completeExceptionally(failure);
-          }
-        });
   }
 
   /** A following client uses each periodic list for the checks that a sync would make. */

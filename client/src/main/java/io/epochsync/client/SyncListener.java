@@ -6,8 +6,9 @@ import io.epochsync.protocol.Event;
 import java.util.Set;
 
 /**
- * Receives what a client has done, after it is durable. Calls come in order from the scheduler's
- * thread. They may call the client, but must not wait for the result of {@link SyncClient#sync}.
+ * Receives what a client has done, after it is durable. Calls come in order from one thread. They
+ * may call the client and wait for its futures. That of {@link SyncClient#sync} follows the sync's
+ * notifications, so a listener that waits for it waits until its timeout.
  */
 public interface SyncListener {
   /** The views of these patients may have changed, appeared or disappeared. */

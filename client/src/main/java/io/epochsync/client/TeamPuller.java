@@ -11,6 +11,7 @@ import io.epochsync.protocol.Page;
 import io.epochsync.protocol.PullRequest;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>If it gets no valid token, it pulls only the removals, for which the cursor is enough.
  *
- * <p>If the storage fails, it reads on to the end of the removals, and only hides their data.
+ * <p>If the storage fails, it reads on to the end of the removals, in further requests if
+ * necessary, and only hides their data.
  */
 final class TeamPuller extends RequestLoop {
   /** The server sends a page at least every 15 s on a followed stream. */
@@ -50,6 +52,18 @@ final class TeamPuller extends RequestLoop {
   private boolean isWaitingForPoll;
   private @Nullable String answeredCursor;
   private @Nullable StorageException storageFailure;
+
+  /** The cursor after the last page that was only hidden, while further removals can follow. */
+  private @Nullable String unsavedCursor;
+
+  private boolean hasUnsavedPage;
+
+  /** The offline clock's time at the latest request. */
+  private long requestClockMillis;
+
+  /** Whether the open stream has sent a page after the first one that reached the head. */
+  private boolean hasFollowedHead;
+
   private boolean isFollowStream;
   private boolean hasReceivedPage;
   private boolean isAtHead;
@@ -98,6 +112,8 @@ final class TeamPuller extends RequestLoop {
                     && (needsNewRequest
                         || hasUnconfirmedPurge
                         || isConfirmationDue()
+                        || (hasFollowedHead
+                            && context.offlineClock.isStreamRenewalDue(requestClockMillis))
                         || canReturnToLeader())));
     if (isStreamOutdated || (isWaitingForPoll && (needsNewRequest || isStreamPermitted))) {
       cancel();
@@ -122,12 +138,18 @@ final class TeamPuller extends RequestLoop {
       return;
     }
     isWaitingForPoll = false;
-    storageFailure = null;
+    // A new generation finds out whether the storage works again.
+    if (unsavedCursor == null || requestGeneration != context.generation) {
+      unsavedCursor = null;
+      storageFailure = null;
+    }
+    hasUnsavedPage = false;
     hasUnconfirmedPurge = false;
     boolean isErased = pageProcessor.tryEraseRemovedData();
-    answeredCursor = context.store.getCursor(team);
+    answeredCursor = unsavedCursor != null ? unsavedCursor : context.store.getCursor(team);
     // After a gap, the store has a copy but no cursor.
-    isErasurePending = !isErased || (answeredCursor == null && isTeamStored());
+    isErasurePending =
+        !isErased || unsavedCursor != null || (answeredCursor == null && isTeamStored());
     // While the supplier fails, the removals do not wait for its timeout.
     Identity tokenlessOwner =
         needsTokenlessPull || (!isTokenless && context.tokenSource.getProblem() != null)
@@ -142,6 +164,8 @@ final class TeamPuller extends RequestLoop {
     hasReceivedPage = false;
     isAtHead = false;
     hasBacklog = false;
+    hasFollowedHead = false;
+    requestClockMillis = context.offlineClock.getTimeMillis();
     String storeId = context.store.getMetadata().storeId();
     sendPull(
         new PullRequest(
@@ -193,8 +217,12 @@ final class TeamPuller extends RequestLoop {
     } else {
       pageProcessor.hideRemovals(team, page);
     }
-    if (storageFailure != null && PageProcessor.completesRemovals(page)) {
-      throw storageFailure;
+    if (storageFailure != null) {
+      hasUnsavedPage = true;
+      unsavedCursor = PageProcessor.completesRemovals(page) ? null : page.cursor();
+      if (unsavedCursor == null) {
+        throw storageFailure;
+      }
     }
   }
 
@@ -217,7 +245,7 @@ final class TeamPuller extends RequestLoop {
   }
 
   private void storePage(Page page) {
-    PageOutcome outcome = pageProcessor.processPage(team, answeredCursor, page);
+    PageOutcome outcome = pageProcessor.processPage(team, answeredCursor, page, requestClockMillis);
     if (outcome instanceof PageOutcome.Applied) {
       recordProgress(page);
     } else if (outcome instanceof PageOutcome.TeamRemoved) {
@@ -232,7 +260,11 @@ final class TeamPuller extends RequestLoop {
 
   @Override
   void handleSuccess(String baseUrl, byte[] body) {
-    if (storageFailure != null) {
+    if (hasUnsavedPage && !Objects.equals(unsavedCursor, answeredCursor)) {
+      // The next request gets the further removals.
+      needsTokenlessPull = isTokenless;
+    } else if (storageFailure != null) {
+      unsavedCursor = null;
       throw storageFailure;
     } else if (!hasReceivedPage) {
       retryLater(
@@ -265,6 +297,7 @@ final class TeamPuller extends RequestLoop {
   void handleMissingToken(String baseUrl, Problem problem) {
     if (isTokenless) {
       // There are no more removals. Unless a token has just failed, the next request tries one.
+      unsavedCursor = null;
       if (tokenProblem != null && tokenProblemGeneration == requestGeneration) {
         super.handleMissingToken(baseUrl, tokenProblem);
       }
@@ -284,6 +317,7 @@ final class TeamPuller extends RequestLoop {
     hasReceivedPage = true;
     needsTokenlessPull = isTokenless;
     hasBacklog = page.hasMore() && PageProcessor.completesRemovals(page);
+    hasFollowedHead |= isAtHead;
     isAtHead = !page.hasMore();
     long totalEventCount = eventCount + page.events().size();
     eventCount = isAtHead ? 0 : totalEventCount;

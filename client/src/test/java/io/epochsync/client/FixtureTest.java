@@ -182,7 +182,10 @@ final class FixtureTest {
     assertThat(page).isEqualTo(FixtureParser.parsePage(step));
     assertThat(
             client.processor.processPage(
-                step.get("team").asText(), step.get("answers").textValue(), page))
+                step.get("team").asText(),
+                step.get("answers").textValue(),
+                page,
+                client.context.offlineClock.getTimeMillis()))
         .isInstanceOf(OUTCOMES.get(step.get("outcome").asText()));
   }
 

@@ -49,6 +49,42 @@ final class FullDiskTest extends ScriptedClientTest {
   }
 
   @Test
+  void hidesRemovalsOfAllPagesWithoutToken() {
+    storePatients(3);
+    CompletableFuture<Void> sync = startSync();
+    transport.getOpen(PULL).fetchToken();
+    disk.maxRowChanges = 0;
+    transport.getOpen(PULL).respond(401, "{'code':'unauthenticated'}");
+    for (int index = 0; index < 3; index++) {
+      ManualTransport.Exchange pull = transport.getOpen(PULL);
+      assertThat(pull.getBody()).contains("\"c" + (index + 2) + "\"", "\"device\"");
+      assertThat(pull.getBody().contains("isErasurePending")).isEqualTo(index > 0);
+      pull.respond(createPage("c" + (index + 3), createRemoval("q" + index)));
+    }
+    transport.getOpen(PULL).respond(401, "{'code':'unauthenticated'}");
+
+    assertFailed(sync, "sync failed");
+    assertThat(client.listPatients("north")).containsExactly("p1");
+    assertThat(storage.load().teams().get(0).cursor()).isEqualTo("c2");
+  }
+
+  @Test
+  void savesPurgeOnCloseOnceThereIsSpace() {
+    writePulse(70);
+    disk.maxRowChanges = 0;
+    startFollowing();
+    transport
+        .getOpen(PULL)
+        .streamPage(createPage("c2", new Event.RemovePatient("p1", Event.RemoveReason.PURGED)));
+    disk.maxRowChanges = Integer.MAX_VALUE;
+    scheduler.rejectsTasksAfterClose = true;
+
+    client.close();
+
+    assertThat(storage.load().copies()).isEmpty();
+  }
+
+  @Test
   void hidesTeamAfterRestartUntilItsRemovalsArriveAgain() {
     storePatients(1);
     disk.maxRowChanges = 0;

@@ -4,6 +4,7 @@ import io.epochsync.client.runtime.Cancellable;
 import io.epochsync.client.runtime.Scheduler;
 import java.util.Comparator;
 import java.util.PriorityQueue;
+import java.util.concurrent.RejectedExecutionException;
 
 /** A scheduler whose time advances only in {@link #advance}, on the caller's thread. */
 final class ManualScheduler implements Scheduler {
@@ -22,6 +23,11 @@ final class ManualScheduler implements Scheduler {
   /** The latest task that was blocked, which a test can run late. */
   Runnable blockedTask;
 
+  /** If set, a task after {@link #close} is rejected, as by an executor. */
+  boolean rejectsTasksAfterClose;
+
+  private boolean isClosed;
+
   @Override
   public long getWallClockMillis() {
     return nowMillis + wallClockOffsetMillis;
@@ -34,6 +40,9 @@ final class ManualScheduler implements Scheduler {
 
   @Override
   public Cancellable schedule(long delayMillis, Runnable action) {
+    if (isClosed) {
+      throw new RejectedExecutionException("the scheduler is closed");
+    }
     Task task = new Task(nowMillis + delayMillis, nextSequence++, action);
     tasks.add(task);
     return () -> tasks.remove(task);
@@ -47,6 +56,11 @@ final class ManualScheduler implements Scheduler {
     } else {
       task.run();
     }
+  }
+
+  @Override
+  public void close() {
+    isClosed = rejectsTasksAfterClose;
   }
 
   void advance(long millis) {

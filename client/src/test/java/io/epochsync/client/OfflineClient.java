@@ -27,7 +27,8 @@ final class OfflineClient implements AutoCloseable {
   }
 
   PageOutcome applyPage(String team, Page page) {
-    return processor.processPage(team, context.store.getCursor(team), page);
+    return processor.processPage(
+        team, context.store.getCursor(team), page, context.offlineClock.getTimeMillis());
   }
 
   List<LocalWrite> listWrites() {

@@ -219,7 +219,9 @@ final class SqliteStorageTest {
                     }))
         .hasMessage("disk is full");
     assertThat(client.reader.readPatient("p5")).isEqualTo(expected);
-    assertThat(client.processor.processPage("north", "c" + LAST_VERSION, page))
+    assertThat(
+            client.processor.processPage(
+                "north", "c" + LAST_VERSION, page, scheduler.getWallClockMillis()))
         .isInstanceOf(PageOutcome.Applied.class);
   }
 
@@ -237,10 +239,10 @@ final class SqliteStorageTest {
   @Test
   void refusesNewerFormatUnchanged() throws Exception {
     Path file = directory.resolve("newer.db");
-    TestDatabases.executeSql(file, "PRAGMA user_version = 5");
+    TestDatabases.executeSql(file, "PRAGMA user_version = 6");
     byte[] expected = Files.readAllBytes(file);
     assertThatThrownBy(() -> TestDatabases.openStorage(file))
-        .hasMessageContaining("format version is 5, expected 2 to 4");
+        .hasMessageContaining("format version is 6, expected 2 to 5");
     assertThat(file).hasBinaryContent(expected);
   }
 

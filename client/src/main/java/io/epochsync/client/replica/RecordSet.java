@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /** The records of one patient, and the effect of each operation on them. Not thread-safe. */
@@ -50,18 +51,33 @@ public final class RecordSet {
     fieldsByRecord.keySet().removeIf(recordFilter);
   }
 
-  /** Returns one {@code CREATE} operation for each record. */
-  public Operations toOperations() {
-    List<Operation> operations = new ArrayList<>(fieldsByRecord.size());
-    fieldsByRecord.forEach(
-        (record, fields) ->
-            operations.add(
-                new Operation(
-                    Operation.Kind.CREATE,
-                    record,
-                    new ArrayList<>(fields.values()),
-                    Collections.emptyList())));
-    return Operations.encode(operations);
+  /**
+   * Passes {@code CREATE} operations that restore all records to {@code partConsumer}, in at least
+   * one part. A part ends with the field that reaches {@code partBytes}.
+   */
+  public void encodeParts(int partBytes, Consumer<Operations> partConsumer) {
+    List<Operation> operations = new ArrayList<>();
+    long byteCount = 0;
+    for (Map.Entry<String, Map<String, Field>> record : fieldsByRecord.entrySet()) {
+      List<Field> fields = new ArrayList<>();
+      for (Field field : record.getValue().values()) {
+        if (byteCount >= partBytes) {
+          operations.add(createRecord(record.getKey(), fields));
+          partConsumer.accept(Operations.encode(operations));
+          operations = new ArrayList<>();
+          fields = new ArrayList<>();
+          byteCount = 0;
+        }
+        fields.add(field);
+        byteCount += field.name().length() + field.json().length;
+      }
+      operations.add(createRecord(record.getKey(), fields));
+    }
+    partConsumer.accept(Operations.encode(operations));
+  }
+
+  private static Operation createRecord(String record, List<Field> fields) {
+    return new Operation(Operation.Kind.CREATE, record, fields, Collections.emptyList());
   }
 
   /** Returns a snapshot of the JSON text of each value, sorted by record ID and field name. */

@@ -22,6 +22,22 @@ public interface Scheduler extends AutoCloseable {
     task.run();
   }
 
+  /**
+   * Runs {@code task}, which calls the application's listeners, later and in call order. The
+   * default suits only listeners that do not block.
+   */
+  default void runListenerTask(Runnable task) {
+    schedule(0, task);
+  }
+
+  /**
+   * Runs {@code task} later. It completes a future, whose dependent actions can wait for another
+   * one. The default suits only actions that do not block.
+   */
+  default void runCompletionTask(Runnable task) {
+    schedule(0, task);
+  }
+
   @Override
   default void close() {}
 }

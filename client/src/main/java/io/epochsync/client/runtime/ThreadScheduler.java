@@ -1,16 +1,20 @@
 package io.epochsync.client.runtime;
 
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 
 /**
- * The system's clocks, timers that run on one daemon thread, and a daemon thread for each blocking
- * task. Thread-safe.
+ * The system's clocks, one daemon thread for timers, one for listeners, and one for each blocking
+ * task or completion, so that application code never delays a timer. Thread-safe.
  */
 public final class ThreadScheduler implements Scheduler {
   private final ScheduledThreadPoolExecutor executor =
       new ScheduledThreadPoolExecutor(1, new DaemonThreadFactory("epochsync-client"));
+  private final ExecutorService listenerExecutor =
+      Executors.newSingleThreadExecutor(new DaemonThreadFactory("epochsync-listener"));
 
   public ThreadScheduler() {
     executor.setRemoveOnCancelPolicy(true);
@@ -39,10 +43,21 @@ public final class ThreadScheduler implements Scheduler {
     new DaemonThreadFactory("epochsync-token").newThread(task).start();
   }
 
+  @Override
+  public void runListenerTask(Runnable task) {
+    listenerExecutor.execute(() -> runAndReport(task));
+  }
+
+  @Override
+  public void runCompletionTask(Runnable task) {
+    new DaemonThreadFactory("epochsync-completion").newThread(task).start();
+  }
+
   /** Lets the tasks that are due finish and drops the others. */
   @Override
   public void close() {
     executor.shutdown();
+    listenerExecutor.shutdown();
   }
 
   /**

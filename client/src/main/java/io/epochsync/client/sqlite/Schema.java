@@ -1,6 +1,7 @@
 package io.epochsync.client.sqlite;
 
 import io.epochsync.client.store.Identity;
+import io.epochsync.client.store.Storage.ClockRow;
 import io.epochsync.client.store.Storage.MetadataRow;
 import java.sql.SQLException;
 import java.util.Collections;
@@ -11,19 +12,24 @@ import java.util.List;
  * readable, because a full disk can delay its migration.
  */
 final class Schema {
-  static final int VERSION = 4;
+  static final int VERSION = 5;
 
   /** Release 0.1.0 wrote this version, which has no metadata. Release 0.2.0 wrote version 3. */
   private static final int OLDEST_VERSION = 2;
 
+  /** Release 0.3.0 wrote this version, which has no offline clock and one table of writes. */
+  private static final int STORE_ID_VERSION = 4;
+
+  static final String WRITE_TABLE =
+      "CREATE TABLE local_write (sequence INTEGER PRIMARY KEY, data BLOB NOT NULL)";
   private static final String METADATA_TABLE =
-      "CREATE TABLE metadata (id INTEGER PRIMARY KEY, user TEXT, device TEXT, last_key_millis INTEGER NOT NULL, needs_owner_proof INTEGER NOT NULL, store_id TEXT, history TEXT, sent_key_millis INTEGER NOT NULL)";
+      "CREATE TABLE metadata (id INTEGER PRIMARY KEY, user TEXT, device TEXT, last_key_millis INTEGER NOT NULL, needs_owner_proof INTEGER NOT NULL, store_id TEXT, history TEXT, sent_key_millis INTEGER NOT NULL, clock_millis INTEGER NOT NULL, clock_offset_millis INTEGER NOT NULL)";
   private static final String[] TABLES = {
     "CREATE TABLE team (team TEXT PRIMARY KEY, cursor TEXT, last_sync_millis INTEGER NOT NULL)",
     "CREATE TABLE copy (id INTEGER PRIMARY KEY, team TEXT NOT NULL, patient TEXT NOT NULL, is_partial INTEGER NOT NULL, version INTEGER NOT NULL, through_version INTEGER NOT NULL, base_bytes INTEGER NOT NULL, delta_bytes INTEGER NOT NULL)",
     PackTable.SCHEMA,
     "CREATE TABLE purge (patient TEXT, record TEXT, PRIMARY KEY (patient, record)) WITHOUT ROWID",
-    "CREATE TABLE local_write (sequence INTEGER PRIMARY KEY, data BLOB NOT NULL)",
+    WRITE_TABLE,
     "CREATE TABLE erasure_request (id INTEGER PRIMARY KEY)",
     METADATA_TABLE
   };
@@ -57,8 +63,12 @@ final class Schema {
   }
 
   static MetadataRow readMetadata(SqlConnection connection, int version) {
-    // Android caches a statement with its column count, so the versions cannot share one.
-    String columns = version == VERSION ? "*" : "id, user, device, last_key_millis";
+    String columns =
+        "id, user, device, last_key_millis, "
+            + (version >= STORE_ID_VERSION
+                ? "needs_owner_proof, store_id, history, sent_key_millis, "
+                : "0, NULL, NULL, 0, ")
+            + (version == VERSION ? "clock_millis, clock_offset_millis" : "0, 0");
     List<MetadataRow> rows =
         version == OLDEST_VERSION
             ? Collections.emptyList()
@@ -70,13 +80,14 @@ final class Schema {
                             ? null
                             : new Identity(row.getString(2), row.findString(3)),
                         row.getLong(4),
-                        version == VERSION && row.getBoolean(5),
-                        version == VERSION ? row.findString(6) : null,
-                        version == VERSION ? row.findString(7) : null,
-                        version == VERSION ? row.getLong(8) : 0));
+                        row.getBoolean(5),
+                        row.findString(6),
+                        row.findString(7),
+                        row.getLong(8),
+                        new ClockRow(row.getLong(9), row.getLong(10))));
     MetadataRow metadata = rows.isEmpty() ? MetadataRow.INITIAL : rows.get(0);
     boolean hasUnownedData =
-        version < VERSION
+        version < STORE_ID_VERSION
             && metadata.owner() == null
             && !connection
                 .query("SELECT 1 FROM team UNION SELECT 1 FROM local_write", row -> true)
@@ -87,13 +98,15 @@ final class Schema {
   static void writeMetadata(SqlConnection connection, MetadataRow row) {
     Identity owner = row.owner();
     connection.update(
-        "REPLACE INTO metadata VALUES (1, ?, ?, ?, ?, ?, ?, ?)",
+        "REPLACE INTO metadata VALUES (1, ?, ?, ?, ?, ?, ?, ?, ?, ?)",
         owner == null ? null : owner.user(),
         owner == null ? null : owner.device(),
         row.lastKeyMillis(),
         row.needsOwnerProof() ? 1 : 0,
         row.storeId(),
         row.history(),
-        row.sentKeyMillis());
+        row.sentKeyMillis(),
+        row.clock().timeMillis(),
+        row.clock().offsetMillis());
   }
 }

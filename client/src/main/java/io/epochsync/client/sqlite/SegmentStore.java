@@ -3,14 +3,17 @@ package io.epochsync.client.sqlite;
 import io.epochsync.client.sqlite.PackTable.Pack;
 import io.epochsync.client.sqlite.PackTable.Segment;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -61,15 +64,28 @@ final class SegmentStore {
   void deleteSegments(long copyId) {
     unwrittenSegments.removeIf(segment -> segment.copyId() == copyId);
     for (Pack pack : packsByCopy.getOrDefault(copyId, Collections.emptyList())) {
-      Set<Long> deletedCopyIds = markObsolete(pack).deletedCopyIds();
-      deletedCopyIds.add(copyId);
-      if (deletedCopyIds.size() == pack.copyIds().length) {
-        // The next insert reuses the freed pages, which are then written only once.
-        obsoletePacks.remove(pack.id());
-        deletePack(pack);
-      }
+      deleteFromPack(pack, copyId);
     }
     packsByCopy.remove(copyId);
+  }
+
+  /** Holds one pack in memory at a time, and writes only those that change. */
+  void rewriteSegments(long copyId, UnaryOperator<byte[]> rewriter) {
+    writePack();
+    for (Pack pack : new ArrayList<>(packsByCopy.getOrDefault(copyId, Collections.emptyList()))) {
+      List<Segment> rewritten = new ArrayList<>();
+      boolean isChanged = false;
+      for (Segment segment : table.readSegments(pack, id -> id == copyId)) {
+        byte[] data = rewriter.apply(segment.data());
+        isChanged |= !Arrays.equals(data, segment.data());
+        rewritten.add(new Segment(copyId, segment.sequence(), data));
+      }
+      if (isChanged) {
+        deleteFromPack(pack, copyId);
+        Objects.requireNonNull(packsByCopy.get(copyId)).remove(pack);
+        rewritten.forEach(this::addSegment);
+      }
+    }
   }
 
   /** Writes the changes of the current transaction to the table. */
@@ -102,6 +118,16 @@ final class SegmentStore {
       }
     }
     return liveSegments;
+  }
+
+  private void deleteFromPack(Pack pack, long copyId) {
+    Set<Long> deletedCopyIds = markObsolete(pack).deletedCopyIds();
+    deletedCopyIds.add(copyId);
+    if (deletedCopyIds.size() == pack.copyIds().length) {
+      // The next insert reuses the freed pages, which are then written only once.
+      obsoletePacks.remove(pack.id());
+      deletePack(pack);
+    }
   }
 
   private ObsoletePack markObsolete(Pack pack) {

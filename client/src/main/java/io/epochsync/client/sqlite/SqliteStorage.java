@@ -5,9 +5,10 @@ import io.epochsync.client.store.Storage;
 import io.epochsync.client.store.StorageException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Arrays;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
-import java.util.stream.Collectors;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,15 +18,16 @@ import org.jspecify.annotations.Nullable;
  * <p>{@code secure_delete} zeroes freed pages, which erases segments (see {@link PackTable}).
  * Erasure rewrites the small tables, whose pages can hold stale copies of rows, and then truncates
  * the write-ahead log, if the driver uses one. The request for it is a row of the transaction that
- * deleted the data, so it survives a crash. See journal/client-erasure.md.
+ * deleted the data, so it survives a crash.
+ *
+ * <p>A transaction that did not commit can leave any text in the log, or, with a rollback journal,
+ * in free pages. So these are erased without a request after each rollback and each start. See
+ * journal/client-erasure.md.
  */
 public final class SqliteStorage implements Storage {
   private static final Duration DEFAULT_LOCK_TIMEOUT = Duration.ofSeconds(10);
 
-  private static final String[] DATA_TABLES = {
-    "metadata", "team", "copy", "pack", "purge", "local_write"
-  };
-  private static final String[] TABLES_REWRITTEN_BY_ERASURE = {"team", "copy", "local_write"};
+  private static final String[] DATA_TABLES = {"metadata", "team", "copy", "pack", "purge"};
 
   /** Erasure also shrinks a file in which more than this fraction of the pages is free. */
   private static final double MAX_FREE_PAGE_FRACTION = 0.75;
@@ -33,6 +35,7 @@ public final class SqliteStorage implements Storage {
   private final SqlConnection connection;
 
   private final Path file;
+  private final FileEraser eraser;
 
   /** Below {@link Schema#VERSION} until a migration succeeds, which each transaction attempts. */
   private int schemaVersion;
@@ -42,9 +45,13 @@ public final class SqliteStorage implements Storage {
   /** Whether a transaction has failed since the write-ahead log was last restarted. */
   private boolean hasFailedTransaction;
 
+  /** Whether the files may have text of an uncommitted transaction, also of an earlier process. */
+  private boolean hasUncommittedText = true;
+
   private SqliteStorage(Path file, SqliteDriver.Factory driverFactory) {
     connection = new SqlConnection(file, driverFactory);
     this.file = file;
+    eraser = new FileEraser(connection, this::runTransaction);
   }
 
   /**
@@ -129,9 +136,15 @@ public final class SqliteStorage implements Storage {
   }
 
   private List<LocalWrite> readWrites() {
-    return connection.query("SELECT sequence FROM local_write", row -> row.getLong(1)).stream()
-        .map(sequence -> LocalWrite.decode(connection.readBlob("local_write", "data", sequence)))
-        .collect(Collectors.toList());
+    List<LocalWrite> writes = new ArrayList<>();
+    for (String table : eraser.listWriteTables()) {
+      for (long sequence :
+          connection.query("SELECT sequence FROM " + table, row -> row.getLong(1))) {
+        writes.add(LocalWrite.decode(connection.readBlob(table, "data", sequence)));
+      }
+    }
+    writes.sort(Comparator.comparingLong(LocalWrite::sequence));
+    return writes;
   }
 
   @Override
@@ -160,9 +173,12 @@ public final class SqliteStorage implements Storage {
   public void rollback() {
     segments = null;
     hasFailedTransaction = true;
+    hasUncommittedText = true;
     // SQLite has already rolled back after some errors. The savepoint opens a transaction if so.
     connection.execute("SAVEPOINT before_rollback");
     connection.execute("ROLLBACK");
+    // A cached free page keeps the transaction's text, which a new row would not wholly overwrite.
+    connection.execute("PRAGMA shrink_memory");
   }
 
   @Override
@@ -216,18 +232,26 @@ public final class SqliteStorage implements Storage {
   }
 
   @Override
+  public void rewriteSegments(long copyId, UnaryOperator<byte[]> rewriter) {
+    getSegments().rewriteSegments(copyId, rewriter);
+  }
+
+  @Override
   public void putPurge(PurgeRow row) {
     connection.update("REPLACE INTO purge VALUES (?, ?)", row.patient(), row.record());
   }
 
   @Override
   public void putWrite(LocalWrite write) {
-    connection.update("REPLACE INTO local_write VALUES (?, ?)", write.sequence(), write.encode());
+    deleteWrite(write.sequence());
+    connection.update("INSERT INTO local_write VALUES (?, ?)", write.sequence(), write.encode());
   }
 
   @Override
   public void deleteWrite(long sequence) {
-    connection.update("DELETE FROM local_write WHERE sequence = ?", sequence);
+    for (String table : eraser.listWriteTables()) {
+      connection.update("DELETE FROM " + table + " WHERE sequence = ?", sequence);
+    }
   }
 
   @Override
@@ -236,6 +260,7 @@ public final class SqliteStorage implements Storage {
     for (String table : DATA_TABLES) {
       connection.execute("DELETE FROM " + table);
     }
+    eraser.listWriteTables().forEach(table -> connection.execute("DELETE FROM " + table));
   }
 
   @Override
@@ -261,18 +286,26 @@ public final class SqliteStorage implements Storage {
   @Override
   public void completeErasure() {
     migrateSchema();
-    if (connection.query("SELECT id FROM erasure_request", row -> row.getLong(1)).isEmpty()) {
+    if (!isErasureRequested()) {
+      tryEraseUncommittedText();
       return;
     }
-    runTransaction(() -> Arrays.stream(TABLES_REWRITTEN_BY_ERASURE).forEach(this::rewriteTable));
+    eraseUncommittedText();
+    eraser.rewriteTables();
     if (connection.readPragma("freelist_count")
         > MAX_FREE_PAGE_FRACTION * connection.readPragma("page_count")) {
       // This only shrinks the file, so a lack of space for the copy must not fail the erasure.
       tryExecute("VACUUM");
     }
-    // The exclusive lock rules out the readers that could leave a checkpoint incomplete.
-    connection.execute("PRAGMA wal_checkpoint(TRUNCATE)");
+    eraser.truncateLog();
     connection.execute("DELETE FROM erasure_request");
+    // The steps that were rolled back have written only live rows, but those can be purged later.
+    tryEraseUncommittedText();
+  }
+
+  @Override
+  public boolean isErasureComplete() {
+    return !hasUncommittedText && !isErasureRequested();
   }
 
   @Override
@@ -281,12 +314,27 @@ public final class SqliteStorage implements Storage {
     connection.close();
   }
 
-  /** {@code DELETE} without a condition frees or zeroes every page of the table. */
-  private void rewriteTable(String table) {
-    connection.execute("CREATE TABLE live_row AS SELECT * FROM " + table);
-    connection.execute("DELETE FROM " + table);
-    connection.execute("INSERT INTO " + table + " SELECT * FROM live_row");
-    connection.execute("DROP TABLE live_row");
+  private boolean isErasureRequested() {
+    return !connection.query("SELECT id FROM erasure_request", row -> row.getLong(1)).isEmpty();
+  }
+
+  private void eraseUncommittedText() {
+    if (hasUncommittedText) {
+      if (connection.getJournalMode() != SqliteDriver.JournalMode.WAL) {
+        // SQLite does not journal a free page that a transaction reuses.
+        eraser.zeroFreePages();
+      }
+      eraser.truncateLog();
+      hasUncommittedText = false;
+    }
+  }
+
+  private void tryEraseUncommittedText() {
+    try {
+      eraseUncommittedText();
+    } catch (StorageException e) {
+      // Nothing was removed, so no call fails. The store confirms nothing until a later attempt.
+    }
   }
 
   private boolean tryExecute(String sql) {

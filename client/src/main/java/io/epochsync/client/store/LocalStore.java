@@ -134,6 +134,10 @@ public final class LocalStore implements ReplicaStore {
     putMetadata(getMetadata().withHistory(history, sentKeyMillis));
   }
 
+  public void setClock(Storage.ClockRow clock) {
+    putMetadata(getMetadata().withClock(clock));
+  }
+
   /**
    * Deletes everything in a transaction of its own, except the store's ID and the last key
    * timestamp, which the keys of the same device must still exceed.

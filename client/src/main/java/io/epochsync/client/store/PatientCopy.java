@@ -5,14 +5,19 @@ import io.epochsync.protocol.ByteReader;
 import io.epochsync.protocol.ByteWriter;
 import io.epochsync.protocol.Operation;
 import io.epochsync.protocol.Operations;
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One team's copy of a patient. Its records are the result of applying its stored segments, each a
  * sequence of encoded operation lists, in order.
  *
- * <p>A transaction appends at most one segment to a copy. The segments are compacted into one when
- * those appended since the last compaction outgrow it, so a change costs amortized constant time
+ * <p>A transaction appends at most one segment to a copy. The segments are compacted when those
+ * appended since the last compaction outgrow the others, so a change costs amortized constant time
  * and a read takes time proportional to the patient's size. See journal/client-store.md.
  */
 public final class PatientCopy {
@@ -23,6 +28,9 @@ public final class PatientCopy {
 
   /** Above this ratio of appended to compacted bytes, a copy does not wait for a batch. */
   private static final int MAX_DELTA_RATIO = 4;
+
+  /** A compaction starts a new segment at this size, so it never encodes a whole large patient. */
+  private static final int COMPACTED_SEGMENT_BYTES = 1 << 20;
 
   final long id;
   final String team;
@@ -38,6 +46,9 @@ public final class PatientCopy {
   private long deltaBytes;
   private @Nullable ByteWriter unwrittenSegment;
   private boolean mustCompact;
+
+  /** The records that this transaction has purged. */
+  private final Set<String> purgedRecords = new HashSet<>();
 
   PatientCopy(Storage.CopyRow row) {
     id = row.id();
@@ -89,7 +100,7 @@ public final class PatientCopy {
   /** Deletes the record, and makes {@link #flush} rewrite the segments that contain it. */
   void purgeRecord(String record) {
     append(Operations.of(Operation.delete(record)));
-    mustCompact = true;
+    purgedRecords.add(record);
   }
 
   boolean isCompactionDue() {
@@ -108,8 +119,10 @@ public final class PatientCopy {
 
   RecordSet readRecords(Storage storage) {
     RecordSet records = new RecordSet();
-    for (byte[] segment : storage.readSegments(id)) {
-      applySegment(new ByteReader(segment), records);
+    // Each segment can be collected as soon as it is applied.
+    Queue<byte[]> segments = new ArrayDeque<>(storage.readSegments(id));
+    while (!segments.isEmpty()) {
+      applySegment(new ByteReader(segments.remove()), records);
     }
     if (unwrittenSegment != null) {
       applySegment(
@@ -125,23 +138,49 @@ public final class PatientCopy {
     mustCompact = false;
     baseBytes = 0;
     deltaBytes = 0;
-    append(records.toOperations());
+    records.encodeParts(
+        COMPACTED_SEGMENT_BYTES,
+        part -> {
+          append(part);
+          baseBytes += writeSegment(storage);
+        });
+  }
+
+  /** Stores the operations that were appended in this transaction, and returns their size. */
+  private int writeSegment(Storage storage) {
+    byte[] segment = excludePurgedRecords(Objects.requireNonNull(unwrittenSegment).toByteArray());
+    unwrittenSegment = null;
+    storage.appendSegment(id, segment);
+    return segment.length;
+  }
+
+  private byte[] excludePurgedRecords(byte[] segment) {
+    if (purgedRecords.isEmpty()) {
+      return segment;
+    }
+    ByteWriter result = new ByteWriter(segment.length);
+    for (ByteReader reader = new ByteReader(segment); reader.hasRemaining(); ) {
+      Operations.read(reader).excludeRecords(purgedRecords).write(result);
+    }
+    return result.toByteArray();
   }
 
   /** Writes the row and the operations that were appended in this transaction. */
   void flush(Storage storage) {
     if (mustCompact || exceedsBase(MAX_DELTA_RATIO)) {
       compactSegments(storage);
+    } else if (!purgedRecords.isEmpty()) {
+      storage.rewriteSegments(id, this::excludePurgedRecords);
     }
     if (unwrittenSegment != null) {
-      storage.appendSegment(id, unwrittenSegment.toByteArray());
+      int byteCount = writeSegment(storage);
       if (baseBytes == 0 || isPartial) {
-        baseBytes += unwrittenSegment.size();
+        baseBytes += byteCount;
       } else {
-        deltaBytes += unwrittenSegment.size() + SEGMENT_OVERHEAD_BYTES;
+        deltaBytes += byteCount + SEGMENT_OVERHEAD_BYTES;
       }
-      unwrittenSegment = null;
     }
+    purgedRecords.clear();
     storage.putCopy(
         new Storage.CopyRow(
             id,

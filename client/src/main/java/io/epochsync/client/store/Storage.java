@@ -1,6 +1,8 @@
 package io.epochsync.client.store;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,7 +14,8 @@ public interface Storage extends AutoCloseable {
   /**
    * A team that the client holds.
    *
-   * @param lastSyncMillis the wall-clock time at which all of the team's removals were last applied
+   * @param lastSyncMillis the offline clock's time at the last request that returned all of the
+   *     team's removals, or 0
    */
   record TeamRow(String team, @Nullable String cursor, long lastSyncMillis) {}
 
@@ -38,6 +41,13 @@ public interface Storage extends AutoCloseable {
   record PurgeRow(String patient, String record) {}
 
   /**
+   * The last saved reading of the clock that measures the offline duration.
+   *
+   * @param offsetMillis by how much that clock was ahead of the wall clock
+   */
+  record ClockRow(long timeMillis, long offsetMillis) {}
+
+  /**
    * The row that describes the whole store.
    *
    * @param owner null until the application or a token has named a user
@@ -54,24 +64,34 @@ public interface Storage extends AutoCloseable {
       boolean needsOwnerProof,
       @Nullable String storeId,
       @Nullable String history,
-      long sentKeyMillis) {
+      long sentKeyMillis,
+      ClockRow clock) {
     /** The value before the first {@link #putMetadata}. */
-    public static final MetadataRow INITIAL = new MetadataRow(null, 0, false, null, null, 0);
+    public static final MetadataRow INITIAL =
+        new MetadataRow(null, 0, false, null, null, 0, new ClockRow(0, 0));
 
     public MetadataRow withOwner(@Nullable Identity newOwner, boolean needsProof) {
-      return new MetadataRow(newOwner, lastKeyMillis, needsProof, storeId, history, sentKeyMillis);
+      return new MetadataRow(
+          newOwner, lastKeyMillis, needsProof, storeId, history, sentKeyMillis, clock);
     }
 
     MetadataRow withLastKeyMillis(long millis) {
-      return new MetadataRow(owner, millis, needsOwnerProof, storeId, history, sentKeyMillis);
+      return new MetadataRow(
+          owner, millis, needsOwnerProof, storeId, history, sentKeyMillis, clock);
     }
 
     MetadataRow withStoreId(String id) {
-      return new MetadataRow(owner, lastKeyMillis, needsOwnerProof, id, history, sentKeyMillis);
+      return new MetadataRow(
+          owner, lastKeyMillis, needsOwnerProof, id, history, sentKeyMillis, clock);
     }
 
     MetadataRow withHistory(@Nullable String id, long sentMillis) {
-      return new MetadataRow(owner, lastKeyMillis, needsOwnerProof, storeId, id, sentMillis);
+      return new MetadataRow(owner, lastKeyMillis, needsOwnerProof, storeId, id, sentMillis, clock);
+    }
+
+    MetadataRow withClock(ClockRow row) {
+      return new MetadataRow(
+          owner, lastKeyMillis, needsOwnerProof, storeId, history, sentKeyMillis, row);
     }
   }
 
@@ -119,6 +139,13 @@ public interface Storage extends AutoCloseable {
 
   void deleteSegments(long copyId);
 
+  /** Replaces each of the copy's segments by the result of {@code rewriter}, in the same order. */
+  default void rewriteSegments(long copyId, UnaryOperator<byte[]> rewriter) {
+    List<byte[]> segments = new ArrayList<>(readSegments(copyId));
+    deleteSegments(copyId);
+    segments.forEach(segment -> appendSegment(copyId, rewriter.apply(segment)));
+  }
+
   void putPurge(PurgeRow row);
 
   void putWrite(LocalWrite write);
@@ -141,6 +168,14 @@ public interface Storage extends AutoCloseable {
 
   /** If erasure was requested, removes all deleted data from the files. Not in a transaction. */
   void completeErasure();
+
+  /**
+   * Returns, after {@link #completeErasure}, whether the files have no text of an uncommitted
+   * transaction either. The client confirms no removal while it is false.
+   */
+  default boolean isErasureComplete() {
+    return true;
+  }
 
   @Override
   void close();

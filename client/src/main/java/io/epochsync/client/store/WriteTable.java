@@ -118,7 +118,10 @@ public final class WriteTable {
 
   public void deleteWrite(LocalWrite write) {
     storage.deleteWrite(write.sequence());
-    uncheckedBySequence.remove(write.sequence());
+    if (uncheckedBySequence.remove(write.sequence()) != null) {
+      // Its text may be purged, which no page will report.
+      storage.requestErasure();
+    }
     removeFromQueue(write);
     removeFromRetained(write);
   }

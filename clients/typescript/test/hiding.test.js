@@ -1,0 +1,144 @@
+// When the client hides patients: after the offline duration, on a full disk, and for a wipe.
+import assert from 'node:assert/strict';
+import { it } from 'node:test';
+import { openSqliteStore } from '@epochsync/client/sqlite';
+import { waitUntil } from './support/cluster.js';
+import { createPageResponse, decodeBase64, encodePage } from './support/responses.js';
+import { blockForever, FIRST_PAGE, openClient, PATIENT } from './support/scripted-client.js';
+import { createPath } from './support/sqlite-suite.js';
+
+const DAY_MILLIS = 24 * 3600 * 1000;
+const failCall = () => Promise.reject(new Error('disk full'));
+
+function createClock() {
+  const clock = { dayCount: 0, getNowMillis: () => Date.now() + clock.dayCount * DAY_MILLIS };
+  return clock;
+}
+
+it('does not count a page that was buffered during sleep as a sync', async (context) => {
+  const clock = createClock();
+  const streams = [];
+  const pull = () =>
+    createPageResponse(new ReadableStream({ start: (controller) => streams.push(controller) }));
+  const client = await openClient(context, { pull }, { getNowMillis: clock.getNowMillis });
+  let pageCount = 0;
+  client.addListener('progress', () => pageCount++);
+  const sendPage = async (index, bytes) => {
+    const expectedCount = pageCount + 1;
+    await waitUntil(() => assert.ok(streams[index]));
+    streams[index].enqueue(bytes);
+    await waitUntil(() => assert.equal(pageCount, expectedCount));
+    return (await client.getPatient(PATIENT)) !== undefined;
+  };
+  client.startFollowing();
+
+  assert.equal(await sendPage(0, decodeBase64(FIRST_PAGE.binary)), true);
+  clock.dayCount = 8;
+  assert.equal(await sendPage(0, encodePage({ cursor: 'buffered' })), false);
+  assert.equal(await sendPage(1, encodePage({ cursor: 'renewed' })), true);
+});
+
+it('counts the time while it is open although the clock is set back', async (context) => {
+  const getMonotonicMillis = performance.now.bind(performance);
+  let dayCount = 0;
+  context.mock.method(performance, 'now', () => getMonotonicMillis() + dayCount * DAY_MILLIS);
+  const client = await openClient(context);
+  await client.sync();
+
+  dayCount = 6;
+  assert.ok(await client.getPatient(PATIENT));
+  dayCount = 8;
+  assert.equal(await client.getPatient(PATIENT), undefined);
+});
+
+it('counts the time before and after the clock is set back while it is closed', async (context) => {
+  const [clock, path] = [createClock(), createPath()];
+  const reopenClient = async () =>
+    openClient(
+      context,
+      {},
+      { getNowMillis: clock.getNowMillis, store: await openSqliteStore(path) },
+    );
+  let client = await reopenClient();
+  await client.sync();
+  clock.dayCount = 5;
+  for (const dayCount of [1, 2]) {
+    await client.close();
+    clock.dayCount = dayCount;
+    client = await reopenClient();
+    assert.ok(await client.getPatient(PATIENT));
+  }
+
+  clock.dayCount = 4;
+  assert.equal(await client.getPatient(PATIENT), undefined);
+});
+
+for (const hasToken of [true, false]) {
+  it(`gets one page of removals after another on a full disk, ${hasToken ? 'with' : 'without'} a token`, async (context) => {
+    const store = await openSqliteStore(':memory:');
+    const handlers = {};
+    const client = await openClient(context, handlers, { store });
+    await client.sync();
+    store.commit = failCall;
+    const pages = {
+      [FIRST_PAGE.cursor]: { cursor: 'first', hasMore: true, removedPatients: ['other'] },
+      first: { cursor: 'second', hasMore: true, removedPatients: ['another'] },
+      second: { cursor: 'last', removedPatients: [PATIENT] },
+    };
+    const refuse = () => Response.json({ code: 'unauthenticated' }, { status: 401 });
+    const confirmedCursors = new Set();
+    const sendPage = ({ body }) => {
+      const request = JSON.parse(body);
+      if (request.store && !request.isErasurePending) {
+        confirmedCursors.add(request.cursor);
+      }
+      const page = pages[request.cursor];
+      return page ? createPageResponse(encodePage(page)) : refuse();
+    };
+    Object.assign(handlers, hasToken ? { pull: sendPage } : { pull: refuse, tokenless: sendPage });
+
+    await assert.rejects(client.sync(), { name: 'StoreError' });
+
+    assert.equal(await client.getPatient(PATIENT), undefined);
+    assert.deepEqual([...confirmedCursors], hasToken ? [FIRST_PAGE.cursor] : []);
+  });
+}
+
+it('fails every pending sync for a wipe', { timeout: 30_000 }, async (context) => {
+  const handlers = {};
+  const client = await openClient(context, handlers);
+  await client.sync();
+  handlers.teams = blockForever;
+  const failures = [1, 2, 3].map(() => assert.rejects(client.sync(), { name: 'AbortError' }));
+
+  await client.wipe({ force: true });
+
+  await Promise.all(failures);
+  assert.deepEqual(await client.listPatients(), []);
+});
+
+it('wipes a store that can only delete', async (context) => {
+  const store = await openSqliteStore(':memory:');
+  const client = await openClient(context, {}, { store });
+  await client.sync();
+  const commit = store.commit.bind(store);
+  store.commit = (batch) =>
+    [...batch.metadata.values(), ...batch.segments.values()].some((value) => value !== null)
+      ? failCall()
+      : commit(batch);
+
+  await client.wipe({ force: true });
+
+  assert.deepEqual([...(await store.readMetadata()).keys()], ['formatVersion', 'storeId']);
+});
+
+it('hides all patients if the store fails during a wipe', async (context) => {
+  const store = await openSqliteStore(':memory:');
+  const client = await openClient(context, {}, { store });
+  await client.sync();
+  store.commit = failCall;
+
+  await assert.rejects(client.wipe({ force: true }), { name: 'StoreError' });
+
+  assert.deepEqual(await client.listPatients(), []);
+});
