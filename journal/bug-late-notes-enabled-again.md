@@ -11,3 +11,5 @@ team's creation stores its result before its effect, which is safe to repeat.
 **Test.** `DelayedAdminCallTest.repeatOfAnInterruptedCallHasTheFirstEffectAndResult`, and the case `late_notes_call_repeated`.
 
 **Cost.** A new command.
+
+[A second restore](bug-late-notes-after-second-restore.md) had the same effect, from another cause.

@@ -79,7 +79,7 @@ public record AuditEvent(
             teams = List.of(membership.team());
             yield membership.isMember() ? Action.MEMBERSHIP_GRANTED : Action.MEMBERSHIP_REVOKED;
           }
-          case AccessOperation.RepeatAssignment _, AccessOperation.RepeatMembership _ ->
+          case AccessOperation.RepeatAssignment _ ->
               throw new IllegalArgumentException(request.operation() + " has no original");
           case AccessOperation.SetSuspension(boolean isSuspended) ->
               isSuspended ? Action.USER_SUSPENDED : Action.USER_RESUMED;

@@ -10,11 +10,7 @@ import org.jspecify.annotations.Nullable;
 public sealed interface AccessOperation {
   /** Returns the operation that this one repeats after a restore, or else this one. */
   default AccessOperation getOriginal() {
-    return switch (this) {
-      case RepeatAssignment(AssignPatient original) -> original;
-      case RepeatMembership(SetMembership original) -> original;
-      default -> this;
-    };
+    return this instanceof RepeatAssignment(AssignPatient original) ? original : this;
   }
 
   /**
@@ -53,9 +49,6 @@ public sealed interface AccessOperation {
    * the restored state may include. See {@code DirectoryEntry.versionedTeams}.
    */
   record RepeatAssignment(AssignPatient original) implements AccessOperation {}
-
-  /** The same as {@link RepeatAssignment}, for a membership. */
-  record RepeatMembership(SetMembership original) implements AccessOperation {}
 
   /** Revokes one of a user's devices in all teams. */
   record RevokeDevice(String device) implements AccessOperation {}

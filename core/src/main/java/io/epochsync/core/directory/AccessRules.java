@@ -65,9 +65,7 @@ final class AccessRules {
               ? Progress.finish(AccessOutcome.of(AccessOutcome.Status.PATIENT_UNKNOWN, 0))
               : purgePatient(entry, patient, purge, request.actor(), timeMillis);
       case AccessOperation.SetMembership membership ->
-          isRepeat ? leaveUserUnchanged() : setMembership(entry, membership, false);
-      case AccessOperation.RepeatMembership repeat ->
-          isRepeat ? leaveUserUnchanged() : setMembership(entry, repeat.original(), true);
+          isRepeat ? leaveUserUnchanged() : setMembership(entry, membership);
       case AccessOperation.RevokeDevice revocation -> revokeDevice(entry, revocation.device());
       case AccessOperation.RevokeSharedDevice _ -> revokeSharedDevice(entry.target.id());
       case AccessOperation.SetSuspension(boolean isSuspended) ->
@@ -112,25 +110,24 @@ final class AccessRules {
       return leaveUnchanged(patient);
     }
     List<TeamRef> teams = patient.assignment().teams();
-    List<TeamRef> versionedTeams = retainVersionedTeams(entry, teams, followsRestore);
-    boolean addsAccess =
-        !teams.containsAll(assign.teams()) && !versionedTeams.containsAll(assign.teams());
+    List<TeamRef> versionedTeams =
+        followsRestore ? Objects.requireNonNullElse(entry.versionedTeams, teams) : teams;
+    // A call that only removes teams must outlast a duplicate of the versioned one.
+    boolean revertsRepeat =
+        versionedTeams.containsAll(assign.teams())
+            && teams.stream()
+                .anyMatch(team -> !team.isUnassigned() && !versionedTeams.contains(team));
+    boolean addsAccess = !teams.containsAll(assign.teams()) && !revertsRepeat;
     if (isOutdated(assign.sourceVersion(), patient.sourceVersion(), addsAccess)) {
       return Progress.finish(
           AccessOutcome.of(AccessOutcome.Status.OUTDATED, patient.assignment().epoch()));
     }
-    if (assign.sourceVersion() != null) {
-      entry.versionedTeams = null;
-    }
+    boolean mayBeRepeat =
+        followsRestore
+            && assign.sourceVersion() == null
+            && assign.teams().stream().allMatch(patient::hasEverHadTeam);
+    entry.versionedTeams = mayBeRepeat ? versionedTeams : null;
     return assignPatient(entry, patient, assign);
-  }
-
-  /** Returns the teams that a call with the stored source version may add. */
-  private static List<TeamRef> retainVersionedTeams(
-      DirectoryEntry entry, List<TeamRef> teams, boolean followsRestore) {
-    entry.versionedTeams =
-        followsRestore ? Objects.requireNonNullElse(entry.versionedTeams, teams) : null;
-    return Objects.requireNonNullElse(entry.versionedTeams, teams);
   }
 
   private Progress requestAdmission(DirectoryEntry entry, TeamRef team) {
@@ -293,18 +290,15 @@ final class AccessRules {
         Lists.union(assignment.teams(), exporters));
   }
 
-  private Progress setMembership(
-      DirectoryEntry entry, AccessOperation.SetMembership membership, boolean followsRestore) {
+  private Progress setMembership(DirectoryEntry entry, AccessOperation.SetMembership membership) {
     UserEntry user = entry.user;
     TeamRef team = membership.team();
     List<TeamRef> teams = Objects.requireNonNullElse(entry.suspendedTeams, user.teams());
-    List<TeamRef> versionedTeams = retainVersionedTeams(entry, teams, followsRestore);
     List<UserEntry.SourceVersion> versions = user.sourceVersions();
     if (membership.sourceVersion() != null) {
       List<UserEntry.SourceVersion> stored =
           versions.stream().filter(version -> version.team().equals(team.name())).toList();
-      boolean addsAccess =
-          membership.isMember() && !teams.contains(team) && !versionedTeams.contains(team);
+      boolean addsAccess = membership.isMember() && !teams.contains(team);
       if (!stored.isEmpty()
           && isOutdated(membership.sourceVersion(), stored.getFirst().value(), addsAccess)) {
         return Progress.finish(AccessOutcome.of(AccessOutcome.Status.OUTDATED, 0));
@@ -313,10 +307,6 @@ final class AccessRules {
           Lists.append(
               Lists.subtract(versions, stored),
               new UserEntry.SourceVersion(team.name(), membership.sourceVersion()));
-      if (followsRestore) {
-        List<TeamRef> otherTeams = Lists.subtract(versionedTeams, List.of(team));
-        entry.versionedTeams = membership.isMember() ? Lists.append(otherTeams, team) : otherTeams;
-      }
     }
     entry.user = user.withSourceVersions(versions);
     if (teams.contains(team) == membership.isMember()) {

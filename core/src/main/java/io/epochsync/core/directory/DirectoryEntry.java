@@ -35,8 +35,8 @@ final class DirectoryEntry extends PagedValue<DirectoryEntry.Row> {
   @Nullable LegalHold legalHold;
 
   /**
-   * While calls are repeated after a restore: the teams without the effect of the repeats that have
-   * no source version. A repeat with the stored source version may add these again.
+   * While calls are repeated after a restore: the patient's teams before the calls without a source
+   * version that have returned it to former teams. The stored source version may add these again.
    */
   @Nullable List<TeamRef> versionedTeams;
 
@@ -75,7 +75,7 @@ final class DirectoryEntry extends PagedValue<DirectoryEntry.Row> {
 
   /** Returns the {@link AccessResult#teams} of {@code operation}, which has finished. */
   List<TeamRef> listTeams(AccessOperation operation) {
-    if (operation.getOriginal() instanceof AccessOperation.SetMembership membership) {
+    if (operation instanceof AccessOperation.SetMembership membership) {
       return user.teams().contains(membership.team()) ? List.of(membership.team()) : List.of();
     }
     if (operation instanceof AccessOperation.SetSuspension) {

@@ -7,6 +7,8 @@ import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The calls that an operator repeats while the cluster is closed after a restore. */
 class RepeatedChangesTest {
@@ -34,9 +36,7 @@ class RepeatedChangesTest {
       new Call(TEAMS, "{'teams':['south']}"),
       new Call(TEAMS, "{'teams':['north','south'],'sourceVersion':5}"),
       new Call(TEAMS, "{'teams':['north'],'sourceVersion':5}"),
-      new Call(TEAMS, "{'teams':['north','south'],'sourceVersion':5}"),
-      new Call("DELETE" + MEMBER, ""),
-      new Call("PUT" + MEMBER, "{'sourceVersion':5}")
+      new Call(TEAMS, "{'teams':['north','south'],'sourceVersion':5}")
     };
     runCalls(calls);
     closeCluster();
@@ -44,7 +44,6 @@ class RepeatedChangesTest {
     runCalls(calls);
 
     assertThat(readTeams()).isEqualTo("[\"north\"]");
-    assertThat(listMembers()).containsExactly("nurse");
   }
 
   @Test
@@ -56,7 +55,7 @@ class RepeatedChangesTest {
     };
     Call assignment = new Call(TEAMS, "{'teams':['north'],'sourceVersion':5}");
     runCalls(calls);
-    runCalls(assignment);
+    runCalls(new Call(TEAMS, "{'teams':['south']}"), assignment);
     closeCluster();
 
     runCalls(calls);
@@ -66,6 +65,23 @@ class RepeatedChangesTest {
 
     assertThat(listMembers()).isEmpty();
     assertThat(readTeams()).isEqualTo("[\"south\"]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"[]", "[\"south\"]"})
+  void duplicateOfAVersionedGrantUndoesNoNewRemoval(String teams) throws Exception {
+    Call[] grants = {
+      new Call("PUT" + MEMBER, "{'sourceVersion':5}"),
+      new Call(TEAMS, "{'teams':['north'],'sourceVersion':5}")
+    };
+    runCalls(grants);
+    closeCluster();
+    runCalls(new Call("DELETE" + MEMBER, ""), new Call(TEAMS, "{'teams':" + teams + "}"));
+
+    runCalls(grants);
+
+    assertThat(listMembers()).isEmpty();
+    assertThat(readTeams()).isEqualTo(teams);
   }
 
   @Test

@@ -30,7 +30,6 @@ import io.epochsync.protocol.ErrorCode;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -120,9 +119,7 @@ public final class NodeAdminService implements AdminService {
                         directories.runCall(
                             call,
                             Target.ofUser(user),
-                            markRepeat(
-                                new AccessOperation.SetMembership(found, isMember, sourceVersion),
-                                AccessOperation.RepeatMembership::new))));
+                            new AccessOperation.SetMembership(found, isMember, sourceVersion))));
   }
 
   @Override
@@ -238,9 +235,7 @@ public final class NodeAdminService implements AdminService {
                         directories.runCall(
                             call,
                             Target.ofPatient(patient),
-                            markRepeat(
-                                new AccessOperation.AssignPatient(found, sourceVersion),
-                                AccessOperation.RepeatAssignment::new)))
+                            markRepeat(new AccessOperation.AssignPatient(found, sourceVersion))))
                 .thenApply(result -> requirePatient(patient, result)));
   }
 
@@ -307,9 +302,10 @@ public final class NodeAdminService implements AdminService {
   }
 
   /** While the cluster is closed, the operator repeats the calls that a restore may have lost. */
-  private <T extends AccessOperation> AccessOperation markRepeat(
-      T operation, Function<T, AccessOperation> repeatFactory) {
-    return view.getHistory().isClosed() ? repeatFactory.apply(operation) : operation;
+  private AccessOperation markRepeat(AccessOperation.AssignPatient operation) {
+    return view.getHistory().isClosed()
+        ? new AccessOperation.RepeatAssignment(operation)
+        : operation;
   }
 
   private PatientImport createImport(AdminCall call, List<ImportedPatient> patients) {
