@@ -11,12 +11,12 @@ An independent tester (a model) found it. It had three triggers, two of which th
 ## Fix
 
 1. A second thread reports. A node never returns a time in the past for a backup that is still reported.
-2. A report replaces only the one of its path with which it shares a backup.
+2. Each target has a random ID, which is part of its name in the reports. Its first report replaces that of 0.3.0, if they share a backup.
 3. The command dates and deletes backups by the earlier of its clock and the cluster's. A backup that is dated after its successor is reported with that one's start too.
 
 ## Rejected
 
-An ID file in each target: the operator would need that ID to clear a deleted target, and the reports of 0.3.0 would need a migration.
+Matching reports only by a shared backup, without an ID. That was the first fix, and [failed after a restore](bug-backup-report-outlives-restore.md).
 
 ## Test
 
@@ -24,4 +24,4 @@ An ID file in each target: the operator would need that ID to clear a deleted ta
 
 ## Cost
 
-One request every 10 s. The second rule applies from feature level 4. The report of a target that was emptied by hand now stays until the operator clears it, also if the path is used again.
+One request every 10 s, and the file `.target/id` in each target. The second rule applies from feature level 4. The report of a target that was emptied by hand now stays until the operator clears it, also if the path is used again.

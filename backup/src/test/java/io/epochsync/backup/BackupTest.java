@@ -323,6 +323,21 @@ final class BackupTest {
   }
 
   @Test
+  void reportsATargetUnderOneNameThatNoOtherAtItsPathHas() throws Exception {
+    runOnce(DAY);
+    String name = source.report.target();
+    runOnce(DAY);
+    assertThat(source.report.target()).isEqualTo(name);
+
+    for (String child : archive.store().listDirectories()) {
+      archive.store().deleteFiles(child, archive.store().listFiles(child));
+    }
+    runOnce(DAY);
+
+    assertThat(source.report.target()).startsWith(directory.toString()).isNotEqualTo(name);
+  }
+
+  @Test
   void refusesASecondRunOnOneDirectory() throws Exception {
     interruptRunAfter(
         () -> {

@@ -1,5 +1,7 @@
 package io.epochsync.backup.archive;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import io.epochsync.core.export.ExportRecord;
 import io.epochsync.core.model.Lists;
 import io.epochsync.core.recovery.ClusterManifest;
@@ -18,6 +20,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.UUID;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -33,6 +36,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Archive(FileStore store, BackupKey key) implements AutoCloseable {
   private static final String HEAD_FILE = "head";
+  private static final String TARGET_ID_FILE = ".target/id";
 
   /** It is written first and deleted last, so an interrupted deletion does not look like damage. */
   private static final String DELETION_FILE = "deleted";
@@ -53,6 +57,16 @@ public record Archive(FileStore store, BackupKey key) implements AutoCloseable {
 
   public static long parseStartMillis(String id) {
     return Instant.from(ID_FORMAT.parse(id)).toEpochMilli();
+  }
+
+  /** Returns the random ID that tells this target from another at the same location. */
+  public String readOrCreateTargetId() throws IOException {
+    byte[] id = store.readFile(TARGET_ID_FILE);
+    if (id == null) {
+      id = UUID.randomUUID().toString().getBytes(US_ASCII);
+      store.createFile(TARGET_ID_FILE, id);
+    }
+    return new String(id, US_ASCII);
   }
 
   /** Returns the IDs of the backups, oldest first. */
@@ -161,10 +175,7 @@ public record Archive(FileStore store, BackupKey key) implements AutoCloseable {
     return manifest;
   }
 
-  /**
-   * Makes the head name every segment of {@code state}, before a writer continues it. For a new
-   * backup, this creates its directory.
-   */
+  /** Makes the head name every segment of {@code state}, before a writer continues it. */
   public void repairHead(BackupState state) throws IOException {
     writeHead(state.id(), state.segmentCount());
   }

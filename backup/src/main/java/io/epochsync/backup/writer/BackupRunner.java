@@ -10,7 +10,6 @@ import io.epochsync.core.export.BackupCatalog;
 import io.epochsync.core.recovery.ClusterManifest;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -56,6 +55,7 @@ public final class BackupRunner {
   private volatile long clockLeadMillis;
 
   private long clockReadMillis;
+  private String targetName = "";
 
   /**
    * When backups start and expire.
@@ -120,12 +120,11 @@ public final class BackupRunner {
 
   private void loadBackups() throws IOException {
     IOException damage = null;
-    List<String> abandonedIds = new ArrayList<>();
     for (String id : archive.listIds()) {
       try {
         BackupState state = archive.readState(id);
         if (state == null) {
-          abandonedIds.add(id);
+          archive.deleteBackup(id);
         } else {
           backups.put(id, state);
         }
@@ -140,16 +139,9 @@ public final class BackupRunner {
     if (damage != null && backups.isEmpty()) {
       throw damage;
     }
-    for (String id : abandonedIds) {
-      if (backups.isEmpty()) {
-        // The cluster recognizes a target by a backup that was in its previous report.
-        long startedMillis = Archive.parseStartMillis(id);
-        unusableBackups.put(id, new BackupCatalog.Backup(startedMillis, startedMillis));
-      } else {
-        archive.deleteBackup(id);
-      }
-    }
     checkCluster(source.readManifest());
+    targetName =
+        BackupCatalog.formatTarget(archive.store().getLocation(), archive.readOrCreateTargetId());
   }
 
   private void resumeBackups() throws IOException {
@@ -239,7 +231,6 @@ public final class BackupRunner {
             startedMillis,
             describeNewBackup(startedMillis).expiresMillis(),
             cursors);
-    archive.repairHead(state);
     backups.put(state.id(), state);
     // The cluster must know the backup before that has any data.
     reportBackups();
@@ -340,7 +331,7 @@ public final class BackupRunner {
     String newestComplete = findNewestComplete();
     BackupCatalog.Report report =
         new BackupCatalog.Report(
-            archive.store().getLocation(),
+            targetName,
             newestComplete == null
                 ? backups.firstEntry().getValue().startedMillis()
                 : requireNonNull(backups.get(newestComplete)).getArchivedMillis(),
@@ -379,7 +370,7 @@ public final class BackupRunner {
     long replacementMillis =
         isReplaced ? 0 : state.startedMillis() + (passedIntervalCount + 2) * intervalMillis;
     long expiresMillis = Math.max(state.expiresMillis(), replacementMillis);
-    // The cluster recognizes the target by the recorded start, so that is reported too.
+    // The cluster recognizes a report of release 0.3.0 by the recorded start, so that stays.
     return LongStream.of(state.startedMillis(), findStartMillis(state))
         .distinct()
         .mapToObj(startedMillis -> new BackupCatalog.Backup(startedMillis, expiresMillis));

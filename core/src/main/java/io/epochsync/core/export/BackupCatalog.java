@@ -23,7 +23,7 @@ public final class BackupCatalog {
   /** The largest difference between the clocks of the nodes and of a backup's machine. */
   public static final long MAX_CLOCK_SKEW_MILLIS = 60_000;
 
-  private static final char NAME_SEPARATOR = '\0';
+  private static final char ID_SEPARATOR = '\0';
   private static final RecordCodec<Report> CODEC = RecordCodec.of(Report.class);
 
   private final ChangeTracker changes;
@@ -39,8 +39,8 @@ public final class BackupCatalog {
    *     complete, it is the start of the first one.
    */
   public record Report(String target, long archivedMillis, List<Backup> backups) {
-    private Report withTarget(String name) {
-      return new Report(name, archivedMillis, backups);
+    private static Report createEmpty(String target) {
+      return new Report(target, 0, List.of());
     }
   }
 
@@ -58,29 +58,33 @@ public final class BackupCatalog {
     return reportsByTarget.tailMap(target, false).values().stream();
   }
 
+  /** Returns the name under which a target is reported. Two machines can have one location. */
+  public static String formatTarget(String location, String targetId) {
+    return location + ID_SEPARATOR + targetId;
+  }
+
   /**
-   * Returns {@code report} under the name of its target. Targets on two machines can have one path.
-   * Successive reports of a target share a backup, so a report that shares none gets a new name. A
-   * report without backups applies to every target with its path.
+   * Returns the reports that apply {@code report}. One without backups removes every target at its
+   * location. Any other also removes the report that release 0.3.0 made of its backups, which has
+   * no target ID.
    */
   public List<Report> resolveTargets(Report report) {
-    NavigableMap<String, Report> candidates =
-        reportsByTarget.subMap(
-            report.target, true, report.target + (char) (NAME_SEPARATOR + 1), false);
     if (report.backups.isEmpty()) {
-      return candidates.keySet().stream().map(report::withTarget).toList();
+      return reportsByTarget
+          .subMap(report.target, report.target + (char) (ID_SEPARATOR + 1))
+          .keySet()
+          .stream()
+          .map(Report::createEmpty)
+          .toList();
     }
+    int separatorIndex = report.target.indexOf(ID_SEPARATOR);
+    Report unnamed =
+        separatorIndex < 0 ? null : reportsByTarget.get(report.target.substring(0, separatorIndex));
     Set<Long> startTimes = report.backups.stream().map(Backup::startedMillis).collect(toSet());
-    for (Report known : candidates.values()) {
-      if (known.backups.stream().map(Backup::startedMillis).anyMatch(startTimes::contains)) {
-        return List.of(report.withTarget(known.target));
-      }
-    }
-    String name = report.target;
-    for (int number = 1; candidates.containsKey(name); number++) {
-      name = report.target + NAME_SEPARATOR + number;
-    }
-    return List.of(report.withTarget(name));
+    return unnamed != null
+            && unnamed.backups.stream().map(Backup::startedMillis).anyMatch(startTimes::contains)
+        ? List.of(report, Report.createEmpty(unnamed.target))
+        : List.of(report);
   }
 
   /**

@@ -390,12 +390,16 @@ final class RestoreTest {
   @Test
   void keepsTheReportsOfTwoTargetsWithOnePathApart() {
     BackupCatalog catalog = cluster.getLeader(BackupCatalog.PARTITION).getPartition().getBackups();
+    String first = BackupCatalog.formatTarget("backups", "first");
     reportBackups("backups", new BackupCatalog.Backup(1, 900));
-    reportBackups("backups", new BackupCatalog.Backup(2, 70));
+    reportBackups(BackupCatalog.formatTarget("backups", "second"), new BackupCatalog.Backup(2, 70));
     assertThat(catalog.findLastExpiry(2)).isEqualTo(900);
 
-    reportBackups("backups", new BackupCatalog.Backup(1, 50));
-    assertThat(catalog.findLastExpiry(2)).isEqualTo(70);
+    reportBackups(first, new BackupCatalog.Backup(1, 800));
+    assertThat(catalog.findLastExpiry(2)).as("after the upgrade of the first").isEqualTo(800);
+
+    reportBackups(first, new BackupCatalog.Backup(3, 50));
+    assertThat(catalog.findLastExpiry(2)).as("after reports were lost").isEqualTo(70);
 
     reportBackups("backups");
     assertThat(catalog.findLastExpiry(2)).isNull();
