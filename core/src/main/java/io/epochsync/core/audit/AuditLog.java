@@ -42,6 +42,9 @@ public final class AuditLog extends Persistent {
   /** A clock that goes back further was wrong, and must not hold back the order of later events. */
   private static final long MAX_CLOCK_SKEW_MILLIS = 60_000;
 
+  /** The memory of an event and its rows. A purge or a write is charged for its record IDs. */
+  private static final int BUFFERED_BYTES_PER_EVENT = 400;
+
   private final ChangeTracker changes;
   private final IntSupplier featureLevel;
   private final List<Entry> unstoredEntries = new ArrayList<>();
@@ -101,6 +104,7 @@ public final class AuditLog extends Persistent {
 
   public void append(AuditEvent event) {
     listener.accept(event);
+    changes.addBufferedBytes(BUFFERED_BYTES_PER_EVENT);
     if (featureLevel.getAsInt() >= FeatureLevel.ATOMIC_CALLS
         && event.timeMillis() < lastOrderMillis - MAX_CLOCK_SKEW_MILLIS) {
       runStarts = Lists.append(runStarts, getEntryCount());

@@ -1,5 +1,6 @@
 package io.epochsync.core.audit;
 
+import io.epochsync.core.command.Command;
 import static io.epochsync.core.testing.TestCluster.NORTH;
 import static io.epochsync.core.testing.TestCluster.SOUTH;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -35,6 +36,16 @@ final class AuditLogTest {
         .extracting(entry -> entry.sequence() + " " + entry.event().action())
         .containsExactly(
             "0 PATIENT_ASSIGNED", "1 RECORDS_PURGED", "2 PATIENT_PURGED", "3 PATIENT_PURGED");
+  }
+
+  @Test
+  void unstoredEventsAreBufferedChanges() {
+    replica.writeCheckpoint();
+
+    cluster.commitCommand(
+        cluster.getDirectoryPartition("p1"), new Command.SetLateNotes("north", true, "admin"));
+
+    assertThat(replica.getPartition().getBufferedBytes()).isPositive();
   }
 
   @Test
