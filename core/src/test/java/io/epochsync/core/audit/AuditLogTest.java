@@ -1,10 +1,10 @@
 package io.epochsync.core.audit;
 
-import io.epochsync.core.command.Command;
 import static io.epochsync.core.testing.TestCluster.NORTH;
 import static io.epochsync.core.testing.TestCluster.SOUTH;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochsync.core.command.Command;
 import io.epochsync.core.directory.AccessOperation;
 import io.epochsync.core.directory.Target;
 import io.epochsync.core.testing.TestCluster;
