@@ -253,6 +253,8 @@ final class JavaClientIT {
     assertThat(first.listTeams()).containsExactly(team);
     admin.runSuccessfully("team revoke", team, user);
     Conditions.waitUntil("the former member has no team", () -> first.listTeams().isEmpty());
+    // A former member erases its own writes once a status call has confirmed the loss.
+    syncClients(first);
     first.close();
     second.close();
     assertThat(readTabletFiles()).doesNotContain("marker-");
