@@ -8,7 +8,8 @@ The snapshot of the rolled-back cluster counted as that backup's replacement.
 
 ## Fix
 
-The manifest says whether the cluster is closed, and no backup is deleted while it is.
+The manifest says whether the cluster is closed, and no backup is deleted while it is closed after a restore from copies of disks. The first version also kept them after a
+restore from a backup, whose changes the cluster has; `RecoveryDrillIT` showed that.
 
 ## Test
 

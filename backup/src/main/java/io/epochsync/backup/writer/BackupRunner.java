@@ -166,7 +166,7 @@ public final class BackupRunner {
     if (newestComplete != null) {
       writers.headMap(newestComplete).forEach(this::stopWriter);
       writers.headMap(newestComplete).clear();
-      if (hasExpiredBackup(newestComplete, nowMillis) && isClusterOpen()) {
+      if (hasExpiredBackup(newestComplete, nowMillis) && mayDeleteBackups()) {
         deleteExpiredBackups(newestComplete, nowMillis);
       }
     }
@@ -275,13 +275,18 @@ public final class BackupRunner {
         .anyMatch(expiresMillis -> expiresMillis <= nowMillis);
   }
 
-  /** Until the cluster is opened, the operator needs the backups that have its lost changes. */
-  private boolean isClusterOpen() throws IOException {
-    boolean isClosed = Boolean.TRUE.equals(source.readManifest().isClosed());
-    if (isClosed) {
+  /**
+   * After a restore from copies of disks, the operator reads the lost changes from the earlier
+   * backups, until the cluster is opened.
+   */
+  private boolean mayDeleteBackups() throws IOException {
+    ClusterManifest manifest = source.readManifest();
+    boolean areNeeded =
+        Boolean.TRUE.equals(manifest.isClosed()) && !manifest.restores().getLast().isLogical();
+    if (areNeeded) {
       Tasks.sleepMillis(SegmentBuilder.ROUND_MILLIS);
     }
-    return !isClosed;
+    return !areNeeded;
   }
 
   private synchronized void deleteExpiredBackups(String newestComplete, long nowMillis) {
