@@ -20,6 +20,9 @@ build_jars() {
   find_java_home javac
   echo "Building epochsync. The first build downloads its libraries."
   ./mvnw -q -B -Pfast -Dmaven.test.skip -pl cli -am package
+  # A build of another release has left its jars, which would be on the class path too.
+  version=$(sed -n 's|^  <version>\(.*\)</version>$|\1|p' pom.xml)
+  find "$library_directory" -name 'epochsync-*.jar' ! -name "*-$version.jar" -delete
 }
 
 build_demo_page() {
