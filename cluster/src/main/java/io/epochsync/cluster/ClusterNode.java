@@ -69,9 +69,7 @@ public final class ClusterNode {
       DataPlane.Factory dataPlaneFactory) {
     ClusterNode node = new ClusterNode(config, runtime, dataPlaneFactory);
     node.loop.execute(
-        () ->
-            StateCache.load(
-                runtime, config.nodeId(), cache -> node.joinCluster(cache, createCluster)));
+        () -> StateCache.load(runtime, config, cache -> node.joinCluster(cache, createCluster)));
     return node;
   }
 

@@ -102,7 +102,10 @@ public final class StartupCheck {
         && probe.isNodeRunning(
             address,
             state.getSettings().clusterId(),
-            state.getHistory().getRestoreNames(config.restoreName()))) {
+            state
+                .getHistory()
+                .getRestoreNames(
+                    content.selectRestoreName(config.restoreName(), state.getHistory())))) {
       throw new IOException(
           "the data directory is a copy of that of node "
               + config.nodeId()

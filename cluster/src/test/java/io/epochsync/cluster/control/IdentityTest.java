@@ -3,7 +3,12 @@ package io.epochsync.cluster.control;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.epochsync.cluster.NodeRuntime;
 import io.epochsync.cluster.api.ClusterStatus;
+import io.epochsync.cluster.control.discovery.Discovery;
+import io.epochsync.cluster.control.state.StateCache;
+import io.epochsync.consensus.simulated.SimulatedMachine;
+import io.epochsync.core.store.InMemoryStoreProvider;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -33,6 +38,68 @@ class IdentityTest {
     assertThat(restored.nodes())
         .extracting(ClusterStatus.Node::peerAddress)
         .containsExactly("machine3:7500", "machine4:7500", "machine5:7500");
+  }
+
+  @Test
+  void copyStaysApartFromTheOriginalAfterItsRestoreNameIsRemoved() {
+    cluster.assertFullyReplicated();
+    List<TestNode> copies = cluster.addCopies("drill");
+    copies.forEach(copy -> copy.startProcess(false));
+    copies.getFirst().getClusterNode().declareRestore("drill");
+    cluster.runFor(30_000);
+    copies.forEach(TestNode::killProcess);
+    cluster.getNode(0).killProcess();
+    TestNode unnamed = cluster.addNode(0, "zone-0", false);
+    unnamed.restoreDisk(copies.getFirst().copyDisk());
+    unnamed.startProcess(false);
+    cluster.runFor(30_000);
+
+    assertThat(unnamed.getWaitReason()).contains("to report their logs");
+    assertThat(
+            cluster
+                .awaitResult(cluster.getNode(1).getService().getStatus())
+                .nodes()
+                .getFirst()
+                .peerAddress())
+        .isEqualTo("machine0:7500");
+  }
+
+  @Test
+  void announcementOfACopyDoesNotRedirectThePeersOfARunningNode() {
+    TestNode copy = cluster.addNode(1, "zone-0", false);
+    copy.restoreDisk(cluster.getNode(1).copyDisk());
+    SimulatedMachine machine = copy.getMachine();
+    machine.startProcess();
+    NodeRuntime runtime =
+        new NodeRuntime(
+            List.of(machine.getLoop()),
+            machine.getDisk(),
+            machine.getNetwork(),
+            new InMemoryStoreProvider(),
+            NodeRuntime.RELEASE_LEVELS,
+            () -> 0);
+    CompletableFuture<Void> contact = new CompletableFuture<>();
+    machine
+        .getLoop()
+        .execute(
+            () ->
+                StateCache.load(
+                    runtime,
+                    copy.getConfig(),
+                    cache -> {
+                      Discovery discovery =
+                          new Discovery(
+                              copy.getConfig(), machine.getLoop(), machine.getNetwork(), cache);
+                      cluster
+                          .getNodes()
+                          .forEach(_ -> discovery.refreshFromPeers(() -> contact.complete(null)));
+                    }));
+    cluster.awaitResult(contact);
+    cluster.runFor(1_500);
+
+    assertThat(cluster.getStatus().partitions())
+        .flatMap(ClusterStatus.Group::replicas)
+        .allMatch(ClusterStatus.Replica::isCaughtUp);
   }
 
   @Test

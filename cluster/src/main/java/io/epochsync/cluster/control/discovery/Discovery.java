@@ -39,6 +39,7 @@ public final class Discovery {
   private final Map<Integer, String> recordedAddresses = new HashMap<>();
   private final Map<Integer, String> currentAddresses = new HashMap<>();
   private final Set<String> foreignAddresses = new HashSet<>();
+  private final Set<Integer> probedNodes = new HashSet<>();
   private @Nullable ControllerClient controller;
   private int seedIndex;
 
@@ -79,7 +80,7 @@ public final class Discovery {
   }
 
   RestoreNames getRestoreNames() {
-    return state.getHistory().getRestoreNames(config.restoreName());
+    return state.getHistory().getRestoreNames(cache.getRestoreName());
   }
 
   String getNextSeed() {
@@ -99,7 +100,7 @@ public final class Discovery {
         peer -> {
           if (isSameHistory(peer)) {
             cache.applyChanges(peer.changes());
-            setAddress(peer.descriptor());
+            adoptAnnouncedAddress(peer.descriptor());
             if (peer.descriptor().id() != config.nodeId()) {
               contactListener.run();
             }
@@ -126,7 +127,7 @@ public final class Discovery {
     }
     CompletableFuture<Void> registration = completedFuture(null);
     if (controller != null && peer.isMember()) {
-      setAddress(peer.descriptor());
+      adoptAnnouncedAddress(peer.descriptor());
     } else if (controller != null
         && state.findNode(peer.descriptor().id()) == null
         && peer.supportedLevels().contains(state.getFeatureLevel())
@@ -171,6 +172,33 @@ public final class Discovery {
       if (!address.equals(recordedAddresses.put(node.getId(), address))) {
         setAddress(node.descriptor());
       }
+    }
+  }
+
+  /**
+   * A node that still responds at its current address has not moved, so the announcer is a copy.
+   */
+  private void adoptAnnouncedAddress(NodeDescriptor announced) {
+    String address = currentAddresses.get(announced.id());
+    if (address == null || address.equals(announced.peerAddress())) {
+      setAddress(announced);
+    } else if (probedNodes.add(announced.id())) {
+      Futures.continueOnLoop(
+          loop,
+          exchangeAnnouncements(address)
+              .thenApply(
+                  peer ->
+                      isSameHistory(peer)
+                          && peer.descriptor().id() == announced.id()
+                          && !peer.descriptor().peerAddress().equals(announced.peerAddress()))
+              .exceptionally(_ -> false),
+          isRunning -> {
+            probedNodes.remove(announced.id());
+            if (!isRunning && address.equals(currentAddresses.get(announced.id()))) {
+              setAddress(announced);
+            }
+          },
+          loop::halt);
     }
   }
 

@@ -1,5 +1,6 @@
 package io.epochsync.cluster.control.state;
 
+import io.epochsync.cluster.ClusterNodeConfig;
 import io.epochsync.cluster.NodeRuntime;
 import io.epochsync.consensus.LevelRange;
 import io.epochsync.consensus.log.LogInspection;
@@ -13,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,6 +38,7 @@ public final class StateCache {
   private final int localNode;
   private final LevelRange supportedLevels;
   private volatile long diskId = NO_DISK_ID;
+  private @Nullable String restoreName;
   private long durableVersion;
 
   private StateCache(NodeRuntime runtime, int localNode) {
@@ -51,8 +54,11 @@ public final class StateCache {
    * Reads the file, or creates it. A file of another node, or with an unsupported feature level,
    * halts the event loop.
    */
-  public static void load(NodeRuntime runtime, int localNode, Consumer<StateCache> continuation) {
+  public static void load(
+      NodeRuntime runtime, ClusterNodeConfig config, Consumer<StateCache> continuation) {
+    int localNode = config.nodeId();
     StateCache cache = new StateCache(runtime, localNode);
+    cache.restoreName = config.restoreName();
     cache.file.readContent(
         content -> {
           if (content.bytes().length > 0) {
@@ -106,6 +112,11 @@ public final class StateCache {
 
   public ClusterIdFile getClusterIdFile() {
     return clusterIdFile;
+  }
+
+  /** See {@link CacheContent#selectRestoreName}. */
+  public @Nullable String getRestoreName() {
+    return restoreName;
   }
 
   public long getDurableVersion() {
@@ -202,7 +213,8 @@ public final class StateCache {
   }
 
   private byte[] encodeFile() {
-    return new CacheContent(CacheContent.FORMAT_VERSION, localNode, diskId, state.encodeChanges(0))
+    return new CacheContent(
+            CacheContent.FORMAT_VERSION, localNode, diskId, state.encodeChanges(0), restoreName)
         .encode();
   }
 
@@ -214,5 +226,6 @@ public final class StateCache {
     state.applyChanges(content.changes());
     state.requireSupportedLevel(supportedLevels);
     durableVersion = state.getVersion();
+    restoreName = content.selectRestoreName(restoreName, state.getHistory());
   }
 }
