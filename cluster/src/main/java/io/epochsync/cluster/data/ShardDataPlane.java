@@ -205,7 +205,9 @@ final class ShardDataPlane implements DataPlane {
                     * WriteView.TRIMMED_BYTES
                     / WriteView.HEAP_BYTES),
             memory.getGrantedBytes(MemoryGrant.IMAGES));
-    backlog = new CheckpointBacklog(loop, config, replicas, caches.pages());
+    backlog =
+        new CheckpointBacklog(
+            loop, config, replicas, caches.pages(), () -> host.getLogStatus().isDiskFull());
     pageMemory =
         new PageMemory(
             loop, memory.getGrantedBytes(MemoryGrant.PAGES), config.requestTimeoutMillis());

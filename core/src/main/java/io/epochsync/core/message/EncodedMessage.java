@@ -5,9 +5,9 @@ import io.epochsync.protocol.ByteWriter;
 /**
  * The encoding of a {@link Message}: {@code head} and then {@code tail}, which others can share.
  */
-public record EncodedMessage(byte[] head, byte[] tail) {
+public record EncodedMessage(byte[] head, SharedTail tail) {
   int getLength() {
-    return head.length + tail.length;
+    return head.length + tail.bytes.length;
   }
 
   /**
@@ -20,7 +20,7 @@ public record EncodedMessage(byte[] head, byte[] tail) {
       fragment.writeRaw(head, start, boundary - start);
     }
     if (boundary < end) {
-      fragment.writeRaw(tail, boundary - head.length, end - boundary);
+      fragment.writeRaw(tail.bytes, boundary - head.length, end - boundary);
     }
     return fragment.getArray();
   }

@@ -54,6 +54,11 @@ public final class Outbox extends Persistent {
     byte[] encode() {
       return message.createFragment(start, end);
     }
+
+    /** Returns the fragment's memory without the tail of its message. */
+    int countOwnBytes() {
+      return FRAGMENT_OVERHEAD_BYTES + (start == 0 ? message.head().length : 0);
+    }
   }
 
   public Outbox(int destination, CachedStore store) {
@@ -145,9 +150,10 @@ public final class Outbox extends Persistent {
   public void append(EncodedMessage message) {
     for (int start = 0; start < message.getLength(); start += MAX_FRAGMENT_BYTES) {
       int length = Math.min(MAX_FRAGMENT_BYTES, message.getLength() - start);
-      bufferedFragments.add(new Fragment(message, start, start + length));
+      Fragment fragment = new Fragment(message, start, start + length);
+      bufferedFragments.add(fragment);
       addLength(length + 1);
-      changes.addBufferedBytes(FRAGMENT_OVERHEAD_BYTES + length + 1);
+      changes.addBufferedBytes(fragment.countOwnBytes() + message.tail().addFragment());
     }
     changes.getDigest().add(destination, getLastSequence());
     changes.markDirty(this);
@@ -156,11 +162,11 @@ public final class Outbox extends Persistent {
   /** Drops the fragments up to {@code sequence}, which the destination has committed. */
   public void trim(long sequence) {
     if (sequence > trimmedSequence) {
-      for (long next = trimmedSequence + 1; next <= sequence; next++) {
-        byteCount -= getLength(next);
-        if (next > storedLastSequence) {
-          changes.addBufferedBytes(-FRAGMENT_OVERHEAD_BYTES - getLength(next));
-        }
+      byteCount -= countBytes(trimmedSequence, sequence);
+      for (Fragment fragment :
+          listBufferedFragments(Math.min(storedLastSequence, sequence), sequence)) {
+        changes.addBufferedBytes(
+            -fragment.countOwnBytes() - fragment.message.tail().removeFragment());
       }
       releaseFragments(sequence);
       int trimmedCount = (int) (sequence - trimmedSequence);

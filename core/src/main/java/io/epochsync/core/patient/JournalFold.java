@@ -28,6 +28,9 @@ public final class JournalFold {
    */
   static final Object LARGE_FOLD_LOCK = new Object();
 
+  /** Also held during the write, which blocks on a full disk, so no export may wait for it. */
+  private static final Object FOLD_BATCH_LOCK = new Object();
+
   private static final long STEP_BYTES = 8 << 20;
 
   private final long keyHorizonMillis;
@@ -76,10 +79,13 @@ public final class JournalFold {
    */
   public static void foldInSteps(Store store, PatientCopy copy) {
     ContentSnapshot snapshot = copy.createSnapshot().withStoredRows();
-    synchronized (LARGE_FOLD_LOCK) {
+    synchronized (FOLD_BATCH_LOCK) {
       for (boolean hasMore = true; hasMore; ) {
         RowBatch batch = new RowBatch();
-        hasMore = snapshot.foldJournalPrefix(store, copy.getKeyHorizonMillis(), STEP_BYTES, batch);
+        synchronized (LARGE_FOLD_LOCK) {
+          hasMore =
+              snapshot.foldJournalPrefix(store, copy.getKeyHorizonMillis(), STEP_BYTES, batch);
+        }
         store.write(batch);
       }
     }
@@ -91,9 +97,11 @@ public final class JournalFold {
   }
 
   private void writePendingFold(Store store, ContentSnapshot snapshot) {
-    synchronized (LARGE_FOLD_LOCK) {
+    synchronized (FOLD_BATCH_LOCK) {
       RowBatch batch = new RowBatch();
-      result = snapshot.foldJournal(store, keyHorizonMillis, batch);
+      synchronized (LARGE_FOLD_LOCK) {
+        result = snapshot.foldJournal(store, keyHorizonMillis, batch);
+      }
       batch.delete(Table.PENDING_FOLD.createKey(snapshot.contentId()));
       store.write(batch);
     }

@@ -66,7 +66,11 @@ final class LargeMessageTest {
 
   @Test
   void undeliveredFragmentsAreChargedUntilTheyAreTrimmed() {
-    assertThat(source.getPartition().getBufferedBytes()).isGreaterThan(getOutbox().getByteCount());
+    assertThat(source.getPartition().getBufferedBytes()).isBetween(1_000_000L, 1_100_000L);
+    for (int count = 0; count < 8; count++) {
+      cluster.deliverFragment(NORTH.partition(), SOUTH.partition());
+    }
+    assertThat(source.getPartition().getBufferedBytes()).isBetween(1_000_000L, 1_100_000L);
 
     cluster.deliverAll();
 

@@ -73,6 +73,19 @@ final class JournalFoldTest {
   }
 
   @Test
+  void foldIsWrittenWithoutTheLockThatExportsNeed() {
+    Store store =
+        new ObservedStore(
+            replica.getStore(),
+            () -> {},
+            _ -> assertThat(Thread.holdsLock(JournalFold.LARGE_FOLD_LOCK)).isFalse());
+
+    replica.getPartition().captureCheckpoint().write(store);
+
+    assertThat(findContentMarkers()).isEmpty();
+  }
+
+  @Test
   void loadCompletesTheFoldsThatACrashHasOmitted() {
     Store crashingStore =
         new ObservedStore(

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +20,7 @@ public final class CheckpointBacklog {
   private final EventLoop loop;
   private final PartitionTable<PartitionReplica> replicas;
   private final Cache pages;
+  private final BooleanSupplier isDiskFull;
 
   /** Above the level at which bulk writes pause, so that they do not delay live writes. */
   private final long limitBytes;
@@ -33,10 +35,12 @@ public final class CheckpointBacklog {
       EventLoop loop,
       DataPlaneConfig config,
       PartitionTable<PartitionReplica> replicas,
-      Cache pages) {
+      Cache pages,
+      BooleanSupplier isDiskFull) {
     this.loop = loop;
     this.replicas = replicas;
     this.pages = pages;
+    this.isDiskFull = isDiskFull;
     limitBytes = config.checkpointBytes() * 7 / 4;
   }
 
@@ -87,5 +91,10 @@ public final class CheckpointBacklog {
       pageBytes += machine.getUnstoredPageBytes();
     }
     headroomBytes = limitBytes - changeBytes - Math.max(0, pageBytes - pages.getBudgetBytes());
+    // On a full disk, no checkpoint would end the pause, and reads wait for the last entries. The
+    // memory that further checkpoints would need for their batches is then free for those.
+    if (headroomBytes < 0 && isDiskFull.getAsBoolean()) {
+      headroomBytes += limitBytes;
+    }
   }
 }
