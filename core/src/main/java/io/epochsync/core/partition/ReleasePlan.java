@@ -23,6 +23,7 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,9 @@ import org.jspecify.annotations.Nullable;
  */
 public record ReleasePlan(
     List<Step> steps, Set<String> records, Operations current, Operations result) {
+  /** The objects that a plan has for one record ID of a write, in units of its input. */
+  private static final long RECORD_OVERHEAD_BYTES = 192;
+
   /**
    * The release of one write, after the earlier steps.
    *
@@ -73,9 +77,11 @@ public record ReleasePlan(
   }
 
   static long countWriteInputBytes(PatientImage image, List<HeldMutation> writes) {
-    return writes.stream().mapToLong(held -> held.write().byteCount()).sum()
-        + image.countPageBytes(
-            writes.stream().flatMap(held -> listRecords(held).stream()).toList());
+    return writes.stream()
+            .mapToLong(
+                held -> held.write().byteCount() + RECORD_OVERHEAD_BYTES * listRecords(held).size())
+            .sum()
+        + image.countPageBytes(writes.stream().flatMap(held -> listRecords(held).stream()));
   }
 
   /** Returns why a plan with {@code inputBytes} exceeds {@code maxBytes}, or null if it fits. */
@@ -183,7 +189,12 @@ public record ReleasePlan(
                   held.operations(),
                   ConflictFinder.createEmptyUpdates(basis.listUnwrittenRecords()))
               .flatMap(checked -> draft.findConflicts(checked, seen).stream())
-              .toList();
+              .collect(Collectors.toCollection(ArrayList::new));
+      for (String record : basis.listUnwrittenRecords()) {
+        if (image.mayBePurgedAfter(record, seen.getLowestVersion())) {
+          conflicts.add(new ConflictFinder.Finding(new MutationResult.Conflict(record, null), 0));
+        }
+      }
       List<MutationResult.Conflict> overwrites =
           basis.policies().overwriteFields().isEmpty()
               ? List.of()

@@ -77,7 +77,7 @@ public final class ReviewDecider {
       switch (review.action()) {
         case RELEASE, COPY, RELEASE_WITHOUT_CONFLICTS, COPY_WITHOUT_CONFLICTS ->
             decider.releaseGroups(review, partition.config);
-        case DISCARD -> decider.discardWrites(review.keys());
+        case DISCARD -> decider.discardUncopiedWrites(review.keys());
         case WITHDRAW -> decider.withdrawWrites(review.keys(), review.actor());
       }
     }
@@ -208,6 +208,18 @@ public final class ReviewDecider {
       }
     }
     if (outcomes.isEmpty()) {
+      discardUncopiedWrites(keys);
+    }
+  }
+
+  /** A copied write is stored as discarded, but it is in the chart like a released one. */
+  private void discardUncopiedWrites(List<String> keys) {
+    for (String key : keys) {
+      if (!isUndecided(key) && hasOutcome(key, true, null)) {
+        setOutcome(key, findEarlierDecision(key, true));
+      }
+    }
+    if (outcomes.isEmpty()) {
       discardWrites(keys);
     }
   }
@@ -310,8 +322,9 @@ public final class ReviewDecider {
     for (String record : ReleasePlan.listRecords(step.held())) {
       if (reviewedVersion != null
           && reportedRecords.add(record)
-          && image.getRecord(record).getHistory().getRecordVersion(SeenVersions.NO_AUTHOR)
-              > reviewedVersion) {
+          && (image.getRecord(record).getHistory().getRecordVersion(SeenVersions.NO_AUTHOR)
+                  > reviewedVersion
+              || image.mayBePurgedAfter(record, reviewedVersion))) {
         conflicts.add(new Conflict(record, null));
       }
     }

@@ -197,8 +197,10 @@ public final class WriteRules {
     }
     PatientImage image = view.getImage();
     image.loadRecords(unwrittenRecords);
-    return findConflicts(image, ConflictFinder.createEmptyUpdates(unwrittenRecords), seen)
-        .hasFindings();
+    return unwrittenRecords.stream()
+            .anyMatch(record -> image.mayBePurgedAfter(record, seen.getLowestVersion()))
+        || findConflicts(image, ConflictFinder.createEmptyUpdates(unwrittenRecords), seen)
+            .hasFindings();
   }
 
   /** Returns whether {@code mutation} depends on the held writes of its device to its records. */

@@ -153,6 +153,11 @@ public final class PatientImage {
     return findRecord(record, false).status;
   }
 
+  /** A purge leaves no version in {@code record}, so any version can be that of its purge. */
+  public boolean mayBePurgedAfter(String record, long seenVersion) {
+    return seenVersion < version && getStatus(record) == RecordStatus.PURGED;
+  }
+
   /** Returns a {@code CREATE} operation for each live record among {@code recordIds}. */
   public Operations encodeRecords(Collection<String> recordIds) {
     loadRecords(recordIds);
@@ -236,12 +241,8 @@ public final class PatientImage {
   }
 
   /** Returns about the size of the pages that have {@code recordIds}, without loading them. */
-  public long countPageBytes(Collection<String> recordIds) {
-    return recordIds.stream()
-        .map(records::findPage)
-        .distinct()
-        .mapToLong(RecordPage::getBytesBound)
-        .sum();
+  public long countPageBytes(Stream<String> recordIds) {
+    return recordIds.map(records::findPage).distinct().mapToLong(RecordPage::getBytesBound).sum();
   }
 
   /** Releases the unchanged pages of records and of held writes. The image must not be cached. */

@@ -69,6 +69,22 @@ final class LargeReviewTest {
   }
 
   @Test
+  void manySmallRecordsCountByTheirDecodedSize() {
+    List<String> keys = List.of("a", "b", "c", "d");
+    for (String key : keys) {
+      Operation[] updates =
+          IntStream.range(0, 15_000)
+              .mapToObj(index -> Operation.update(key + index))
+              .toArray(Operation[]::new);
+      pushMutations(List.of(Mutation.of(key, "p1", Operations.of(updates))));
+    }
+
+    var outcome = (WriteOutcome.Decided) decideWrites(Action.RELEASE, keys).getFirst();
+
+    assertThat(outcome.result().reason()).isEqualTo(Reason.TOO_LARGE);
+  }
+
+  @Test
   void listingPlansAFewGroupsAtATimeAndOmitsALargerOne() {
     List<String> keys =
         Stream.of(holdPhotoGroup("a", 2), holdPhotoGroup("b", 3), holdPhotoGroup("c", 2))

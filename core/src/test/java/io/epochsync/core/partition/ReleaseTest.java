@@ -16,6 +16,7 @@ import io.epochsync.core.patient.ConflictFinder;
 import io.epochsync.core.patient.HeldWrite;
 import io.epochsync.core.patient.IdempotencyKeys;
 import io.epochsync.core.testing.TestCluster;
+import io.epochsync.protocol.ConflictPolicies;
 import io.epochsync.protocol.Dependency;
 import io.epochsync.protocol.Field;
 import io.epochsync.protocol.Mutation;
@@ -26,6 +27,7 @@ import io.epochsync.protocol.Operation;
 import io.epochsync.protocol.Operations;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -175,6 +177,41 @@ final class ReleaseTest extends PatientFixture {
     cluster.purgePatient("p1", HeldWrite.createPurgeId("a"));
     assertThat(findReview("a")).isNull();
     assertThat(readRecords().get("chart")).containsEntry("dose", "5");
+  }
+
+  @Test
+  void copiedWriteCanBeNeitherDiscardedNorWithdrawn() {
+    writeAfter("a", 1, List.of(dependOn("unknown")), updateChart("dose", 5));
+    decideWrites(Action.COPY, null, "a");
+    holdOperations("b", Operation.create("visit"));
+
+    for (Action action : List.of(Action.DISCARD, Action.WITHDRAW)) {
+      assertThat(
+              commitDecision(
+                  team ->
+                      new Command.Review(
+                          team, "p1", action, List.of("a", "b"), null, NURSE.user(), null, 0)))
+          .containsExactly(
+              new WriteOutcome.Decided(MutationResult.applied(2, true, List.of())),
+              new WriteOutcome.Conflicting(2, List.of()));
+    }
+  }
+
+  @Test
+  void purgeOfAWholeRecordWithoutAnOperationIsAChange() {
+    ConflictPolicies policies = new ConflictPolicies(List.of(), List.of("chart"));
+    Function<String, Mutation> createDose =
+        key -> createDependent(key, 1, List.of(), Operation.create(key)).withPolicies(policies);
+    long epoch = cluster.getTeam(home).findCopy("p1").getAssignment().epoch();
+    cluster.pushMutation(
+        home, NURSE, new Authority.Denied(Reason.ACCESS_REVOKED, epoch), createDose.apply("a"));
+    cluster.purgePatient("p1", "chart");
+    var refusal = new WriteOutcome.Conflicting(2, List.of(new Conflict("chart", null)));
+
+    assertThat(writeMutation(NURSE, createDose.apply("b")).reason()).isEqualTo(Reason.CONFLICT);
+    assertThat(releaseWrites(null, "a")).containsExactly(refusal);
+    assertThat(releaseWrites(1L, "a")).containsExactly(refusal);
+    assertThat(releaseWrites(2L, "a")).containsExactly(createReleased(3));
   }
 
   @Test
