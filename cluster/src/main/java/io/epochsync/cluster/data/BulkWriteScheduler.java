@@ -33,6 +33,8 @@ public final class BulkWriteScheduler {
   /** The JSON of ordinary mutations is about this much larger than the weight of their command. */
   private static final int BODY_BYTES_PER_WEIGHT = 3;
 
+  public final ReleaseQueues releases;
+
   private final EventLoop loop;
   private final long maxQueuedBytes;
   private final BulkLimit limit = new BulkLimit();
@@ -48,6 +50,7 @@ public final class BulkWriteScheduler {
   BulkWriteScheduler(EventLoop loop, long maxQueuedBytes) {
     this.loop = loop;
     this.maxQueuedBytes = maxQueuedBytes;
+    releases = new ReleaseQueues(loop);
     shardQueue =
         new AdmissionQueue(loop, "writes", limit::getBytes, maxQueuedBytes, this::getHoldMillis);
     loop.schedule(ADJUSTMENT_INTERVAL_MILLIS, this::adjustLimit);

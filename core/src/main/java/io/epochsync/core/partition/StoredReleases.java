@@ -1,5 +1,6 @@
 package io.epochsync.core.partition;
 
+import io.epochsync.core.command.Command;
 import io.epochsync.core.command.ReviewStep;
 import io.epochsync.core.patient.HeldMutation;
 import io.epochsync.core.patient.PatientCopy;
@@ -12,11 +13,16 @@ import java.util.BitSet;
 import java.util.List;
 
 /** Converts the steps of a large release to {@link ReviewStep.ReleaseStored}, and back. */
-final class StoredReleases {
+public final class StoredReleases {
   /** Up to this size the log has the operations, so that a follower loads nothing. */
   private static final long MAX_LOGGED_BYTES = 4 << 20;
 
   private StoredReleases() {}
+
+  /** Returns whether applying {@code command} loads held writes that its log entry lacks. */
+  public static boolean readsHeldWrites(Command command) {
+    return command instanceof Command.DecidedReview decided && !listKeys(decided.steps()).isEmpty();
+  }
 
   /** Returns the form in which a leader logs {@code steps}, whose writes are loaded. */
   static List<ReviewStep> compactSteps(PatientImage image, List<ReviewStep> steps) {

@@ -20,6 +20,7 @@ import io.epochsync.core.command.LogEntry;
 import io.epochsync.core.directory.AccessOperation;
 import io.epochsync.core.export.RestoreItem;
 import io.epochsync.core.partition.Reservation;
+import io.epochsync.core.partition.StoredReleases;
 import io.epochsync.core.patient.ContentChunk;
 import io.epochsync.protocol.ApiException;
 import java.util.ArrayDeque;
@@ -97,6 +98,11 @@ public final class CommandQueue {
 
   /** Fails without effect unless {@code command} enters the log before {@code deadline}. */
   public CompletableFuture<CommandResult> commit(Command command, CommandDeadline deadline) {
+    if (command instanceof Command.Review review
+        && review.action() != Command.Review.Action.DISCARD
+        && review.action() != Command.Review.Action.WITHDRAW) {
+      return commitRelease(review, deadline);
+    }
     long bulkWeight =
         command instanceof Command.StageChunk stage
             ? countBulkBytes(stage.chunk())
@@ -112,6 +118,18 @@ public final class CommandQueue {
   CompletableFuture<CommandResult> commitPush(
       Command.Push push, long bulkWeight, RequestDeadline request) {
     return admitCommand(push, CommandDeadline.NONE, bulkWeight, request);
+  }
+
+  private CompletableFuture<CommandResult> commitRelease(
+      Command.Review release, CommandDeadline deadline) {
+    return replica
+        .loader
+        .findCopy(release.team(), release.patient())
+        .thenCompose(
+            home ->
+                bulkWrites.releases.submitDecision(
+                    home.map(copy -> copy.getHeldBytes() + copy.getRecordBytesBound()).orElse(0L),
+                    () -> enqueue(release, deadline, 0)));
   }
 
   private CompletableFuture<CommandResult> admitCommand(
@@ -199,7 +217,10 @@ public final class CommandQueue {
     Pending pending =
         new Pending(
             encoded,
-            Math.max(encoded.length, bulkWeight),
+            // A large release ends its entry, so that no entry loads the writes of several.
+            StoredReleases.readsHeldWrites(command)
+                ? MAX_ENTRY_WEIGHT
+                : Math.max(encoded.length, bulkWeight),
             deadline,
             reservation,
             new CompletableFuture<>());

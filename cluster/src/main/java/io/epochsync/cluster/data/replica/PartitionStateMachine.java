@@ -22,6 +22,7 @@ import io.epochsync.core.model.Hashes;
 import io.epochsync.core.partition.Partition;
 import io.epochsync.core.partition.PartitionConfig;
 import io.epochsync.core.partition.PartitionHeader;
+import io.epochsync.core.partition.StoredReleases;
 import io.epochsync.core.store.Checkpoint;
 import io.epochsync.core.store.Prefetch;
 import io.epochsync.core.store.StateCaches;
@@ -74,6 +75,11 @@ public final class PartitionStateMachine implements ReplicatedStateMachine {
 
   /** Pins what the next entry needs while its other loads run. */
   private final Prefetch entryPrefetch = new Prefetch();
+
+  /** Null unless the next entry has asked {@link ReleaseQueues} for a permit. */
+  private @Nullable CompletableFuture<Void> releasePermit;
+
+  private CompletableFuture<Void> releaseApplied = new CompletableFuture<>();
 
   private byte @Nullable [] decodedPayload;
   private @Nullable LogEntry decodedEntry;
@@ -236,6 +242,13 @@ public final class PartitionStateMachine implements ReplicatedStateMachine {
     try {
       LogEntry entry = decodeEntry(payload);
       if (entry != null) {
+        if (releasePermit == null
+            && entry.commands().stream().anyMatch(StoredReleases::readsHeldWrites)) {
+          releasePermit = bulkLoad.bulkWrites().releases.acquireEntryPermit(releaseApplied);
+        }
+        if (releasePermit != null && !releasePermit.isDone()) {
+          return releasePermit;
+        }
         getState().prefetchEntry(entry, entryPrefetch);
       }
     } catch (RuntimeException failure) {
@@ -262,6 +275,7 @@ public final class PartitionStateMachine implements ReplicatedStateMachine {
     decodedEntry = null;
     entryPrefetch.releaseItems();
     caches.trimAll();
+    returnReleasePermit();
     replica.appliedIndex.advance(index);
     replica.inboxWaiters.completeWaiters();
     return results;
@@ -327,6 +341,15 @@ public final class PartitionStateMachine implements ReplicatedStateMachine {
   void releaseCaches() {
     if (state != null) {
       state.store.detachCaches();
+    }
+    returnReleasePermit();
+  }
+
+  private void returnReleasePermit() {
+    if (releasePermit != null) {
+      releasePermit = null;
+      releaseApplied.complete(null);
+      releaseApplied = new CompletableFuture<>();
     }
   }
 
