@@ -8,4 +8,5 @@ Found by an independent tester (a model). Eight concurrent imports of 7.2 MB, ea
 - **Rejected.** Refusing deliveries during a shortage, because revokes follow the mirrored writes in the same outboxes.
 - **To try.** Reserve the write's size times its teams at admission, against the free disk that the mirrors' nodes report, until the
   outboxes are trimmed. No fix has been attempted.
-- **Test.** `cases/memory/shared_imports_use_revoke_reserve`, which is expected to fail.
+- **Test.** `cases/memory/shared_imports_use_revoke_reserve`, which is expected to fail. It checks the free space itself, because
+  the tester's single revoke succeeded in one of two further runs.

@@ -4,9 +4,8 @@ import functools
 import json
 import shutil
 import threading
-import time
 
-from checks import assert_equal, assert_true, log_message, run_scenarios
+from checks import assert_equal, assert_true, log_message, run_scenarios, wait_until
 from cluster import MIB, Cluster, create_mutation, generate_text
 from disks import enter_mount_namespace, mount_disk
 
@@ -30,8 +29,10 @@ def check_revoke(team_count):
                 line = json.dumps({"patient": patient, "teams": teams, "records": records}).encode()
                 arguments = (index % 3, "POST", "/v1/admin/import", line)
                 threading.Thread(target=cluster.send_request, args=arguments, daemon=True).start()
-            time.sleep(20)
+            # Compaction can free space again, so a revoke at one instant would show the bug only sometimes.
+            is_reserve_used = wait_until(lambda: any(shutil.disk_usage(disk).free < 256 * MIB for disk in disks), 30)
             log_message("free MiB:", [shutil.disk_usage(disk).free // MIB for disk in disks])
+            assert_true(not is_reserve_used, "a disk has less than the 256 MiB that its log needs for a revoke")
             path = "/v1/teams/unrelated/pull"
             statuses = [
                 cluster.send_request(node, "POST", path, {"cursor": cursor}, token, 5)[0] for node in cluster.nodes * 2
