@@ -12,7 +12,7 @@ from disks import enter_mount_namespace, mount_disk
 PATIENTS = [f"shared-{index}" for index in range(8)]
 
 
-def check_revoke(team_count):
+def check_revoke(team_count, timeout_seconds):
     cluster = Cluster("600m", partition_count=8)
     disks = [cluster.get_node_directory(node) / "data" for node in cluster.nodes]
     for disk in disks:
@@ -27,10 +27,12 @@ def check_revoke(team_count):
             records = [{"record": f"r{index}", "fields": {"image": generate_text(900_000)}} for index in range(8)]
             for index, patient in enumerate(PATIENTS):
                 line = json.dumps({"patient": patient, "teams": teams, "records": records}).encode()
-                arguments = (index % 3, "POST", "/v1/admin/import", line)
-                threading.Thread(target=cluster.send_request, args=arguments, daemon=True).start()
+                arguments, options = ("POST", "/v1/admin/import", line), {"nodes": [index % 3]}
+                threading.Thread(target=cluster.send_with_retry, args=arguments, kwargs=options, daemon=True).start()
             # Compaction can free space again, so a revoke at one instant would show the bug only sometimes.
-            is_reserve_used = wait_until(lambda: any(shutil.disk_usage(disk).free < 256 * MIB for disk in disks), 30)
+            is_reserve_used = wait_until(
+                lambda: any(shutil.disk_usage(disk).free < 256 * MIB for disk in disks), timeout_seconds
+            )
             log_message("free MiB:", [shutil.disk_usage(disk).free // MIB for disk in disks])
             assert_true(not is_reserve_used, "a disk has less than the 256 MiB that its log needs for a revoke")
             path = "/v1/teams/unrelated/pull"
@@ -49,4 +51,6 @@ def check_revoke(team_count):
 
 
 enter_mount_namespace()
-run_scenarios({"64 teams": functools.partial(check_revoke, 64), "control: 2 teams": functools.partial(check_revoke, 2)})
+run_scenarios(
+    {"64 teams": functools.partial(check_revoke, 64, 150), "control: 2 teams": functools.partial(check_revoke, 2, 30)}
+)
