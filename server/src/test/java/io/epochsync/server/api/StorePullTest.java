@@ -50,6 +50,20 @@ class StorePullTest {
   }
 
   @Test
+  void formerMemberWithoutTokenGetsTheRevocationOfItsDevice() throws Exception {
+    TestPatient patient = new TestPatient(node);
+    patient.importChart();
+    String cursor = pullAsNurse(patient, "{}").get("cursor").asText();
+    String userPath = " /v1/admin/users/" + patient.id + "-nurse";
+    node.callAsAdmin("PUT" + userPath + "/suspension", "");
+    assertThat(pullWithoutToken(patient, "nurse", cursor).body()).contains("membership_revoked");
+
+    node.callAsAdmin("DELETE" + userPath + "/devices/tablet", "");
+
+    assertThat(pullWithoutToken(patient, "nurse", cursor).body()).contains("device_revoked");
+  }
+
+  @Test
   void cursorOfARevokedDeviceGetsNoRemovalsUnderAnotherDeviceId() throws Exception {
     TestPatient patient = new TestPatient(node);
     patient.importChart();

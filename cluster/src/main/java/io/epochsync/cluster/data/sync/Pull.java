@@ -7,7 +7,9 @@ import io.epochsync.cluster.api.PageFrame;
 import io.epochsync.cluster.api.ResponseChannel;
 import io.epochsync.cluster.api.SyncService;
 import io.epochsync.cluster.data.fence.GatedTransmission;
+import io.epochsync.cluster.data.routing.Directories;
 import io.epochsync.consensus.runtime.EventLoop;
+import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.cursor.StartPosition;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ErrorCode;
@@ -15,13 +17,18 @@ import io.epochsync.protocol.Event;
 import io.epochsync.protocol.FrameCodec;
 import io.epochsync.protocol.PullRequest;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** The parameters of one pull, and the answers that need no replica. */
 record Pull(
     Caller caller,
     PullRequest request,
     SyncService.PageEncoding encoding,
-    ResponseChannel channel) {
+    ResponseChannel channel,
+    Directories directories) {
+  /** How long the removal of a team waits for the partition of its user. */
+  private static final long DEVICE_LOOKUP_TIMEOUT_MILLIS = 2000;
+
   private static final GatedTransmission.Sender NO_CONTINUATION =
       new GatedTransmission.Sender() {
         @Override
@@ -54,6 +61,27 @@ record Pull(
 
   /** Removes the team from a tablet that has a cursor, and refuses any other. */
   void deny(EventLoop loop, Event.RemoveReason reason, StartPosition position) {
+    if (reason == Event.RemoveReason.MEMBERSHIP_REVOKED && hasExpired(loop)) {
+      // A team forgets the devices of a former member. Without a valid token, a tablet erases its
+      // applied writes only for DEVICE_REVOKED, and this is its last pull of the team.
+      CompletableFuture<Event.RemoveReason> finalReason =
+          Futures.completeAfter(loop, DEVICE_LOOKUP_TIMEOUT_MILLIS, reason);
+      Futures.onComplete(
+          loop,
+          directories.readUser(caller),
+          user ->
+              finalReason.complete(
+                  user.revokedDevices().contains(caller.device())
+                      ? Event.RemoveReason.DEVICE_REVOKED
+                      : reason),
+          _ -> finalReason.complete(reason));
+      Futures.onComplete(loop, finalReason, found -> sendDenial(loop, found, position), this::fail);
+    } else {
+      sendDenial(loop, reason, position);
+    }
+  }
+
+  private void sendDenial(EventLoop loop, Event.RemoveReason reason, StartPosition position) {
     if (position.hasCursor()) {
       List<PageFrame> frames =
           List.of(

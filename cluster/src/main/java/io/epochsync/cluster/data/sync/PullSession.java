@@ -403,6 +403,7 @@ final class PullSession implements GatedTransmission.Sender {
     Event.RemoveReason denial =
         team == null ? Event.RemoveReason.MEMBERSHIP_REVOKED : team.findDenial(reader);
     if (denial != null) {
+      hasEnded = true;
       pull.deny(loop, denial, position);
       return null;
     }

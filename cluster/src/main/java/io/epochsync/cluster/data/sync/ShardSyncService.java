@@ -229,6 +229,7 @@ public final class ShardSyncService implements SyncService {
   @Override
   public void pull(
       Caller caller, PullRequest request, PageEncoding encoding, ResponseChannel channel) {
-    loop.execute(() -> pullStarter.startPull(new Pull(caller, request, encoding, channel)));
+    loop.execute(
+        () -> pullStarter.startPull(new Pull(caller, request, encoding, channel, directories)));
   }
 }
