@@ -24,6 +24,7 @@ public final class CursorCodec {
   private static final int FORMAT_VERSION = 1;
   private static final int MAC_BYTES = 16;
   private static final int MAX_TEXT_LENGTH = 1024;
+  private static final int MAX_LOST_KEY_COUNT = 4;
   private static final String ALGORITHM = "HmacSHA256";
   private static final RecordCodec<Cursor> CODEC = RecordCodec.of(Cursor.class);
   private static final Base64.Encoder BASE64 = Base64.getUrlEncoder().withoutPadding();
@@ -84,6 +85,30 @@ public final class CursorCodec {
       return keys.get().stream().allMatch(key -> key.id() < keyId);
     } catch (IllegalArgumentException | MalformedDataException e) {
       return false;
+    }
+  }
+
+  /**
+   * Returns the cursor in {@code text} without checking who issued it, if a restore may have lost
+   * its key: the text is well formed, and its key ID is at most {@link #MAX_LOST_KEY_COUNT} above
+   * the newest. Otherwise returns null.
+   */
+  public @Nullable Cursor decodeWithLostKey(String text) {
+    if (text.length() > MAX_TEXT_LENGTH) {
+      return null;
+    }
+    try {
+      byte[] bytes = Base64.getUrlDecoder().decode(text);
+      ByteReader reader = new ByteReader(bytes, 0, Math.max(0, bytes.length - MAC_BYTES));
+      int lostKeyCount =
+          readKeyId(reader) - keys.get().stream().mapToInt(CursorKey::id).max().orElse(0);
+      if (lostKeyCount < 1 || lostKeyCount > MAX_LOST_KEY_COUNT) {
+        return null;
+      }
+      Cursor cursor = CODEC.read(reader);
+      return !reader.hasRemaining() && BASE64.encodeToString(bytes).equals(text) ? cursor : null;
+    } catch (IllegalArgumentException | MalformedDataException e) {
+      return null;
     }
   }
 

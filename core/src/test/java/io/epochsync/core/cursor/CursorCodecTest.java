@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochsync.core.partition.Timeline;
 import io.epochsync.protocol.Limits;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import net.jqwik.api.ForAll;
@@ -63,6 +64,26 @@ final class CursorCodecTest {
     assertThat(new CursorCodec(42, () -> List.of(NEW_KEY, OLD_KEY)).decode(text, "north", "nurse"))
         .isEqualTo(CURSOR);
     assertThat(new CursorCodec(42, () -> List.of(NEW_KEY)).decode(text, "north", "nurse")).isNull();
+  }
+
+  @Test
+  void onlyWellFormedCursorOfNearbyKeyCanHaveLostKey() {
+    String newerText = encodeWithKeyId(2);
+    assertThat(codec.decodeWithLostKey(newerText)).isEqualTo(CURSOR);
+    assertThat(codec.decodeWithLostKey(encodeWithKeyId(5))).isEqualTo(CURSOR);
+
+    byte[] bytes = Base64.getUrlDecoder().decode(newerText);
+    String extendedText =
+        Base64.getUrlEncoder()
+            .withoutPadding()
+            .encodeToString(Arrays.copyOf(bytes, bytes.length + 1));
+    assertThat(List.of(text, encodeWithKeyId(6), extendedText, newerText.substring(0, 28)))
+        .allSatisfy(invalid -> assertThat(codec.decodeWithLostKey(invalid)).isNull());
+  }
+
+  private static String encodeWithKeyId(int keyId) {
+    return new CursorCodec(42, () -> List.of(new CursorKey(keyId, NEW_KEY.secret())))
+        .encode(CURSOR, "north", "nurse");
   }
 
   private static Cursor createCursor(long stamp, String id) {

@@ -134,7 +134,6 @@ public final class PullStarter {
     if (cursor != null) {
       return new StartPosition.At(cursor);
     }
-    return new StartPosition.Invalid(
-        cursors.namesNewerKey(text) ? CursorCodec.decodeUnverified(text) : null);
+    return new StartPosition.Invalid(cursors.decodeWithLostKey(text));
   }
 }
