@@ -260,3 +260,25 @@ it("pushes another patient's write while a large one stalls", async (context) =>
 
   await waitUntil(() => assert.equal(patients[0], 'b'));
 });
+
+it("pushes another patient's large write while a small one fails", async (context) => {
+  const push = (request) =>
+    request.body.includes('refused-text')
+      ? new Response('', { status: 403 })
+      : DEFAULT_HANDLERS.push(request);
+  const options = { teamRefreshIntervalMillis: 3_600_000, requestTimeoutMillis: 3_600_000 };
+  // A page or a status without the applied writes would start a replay, and with it a push.
+  const handlers = { push, pull: blockForever, status: blockForever };
+  const client = await openClient(context, handlers, options);
+  const newPatientTeam = FIRST_PAGE.team;
+  await client.write({ ...createEdit('a', 'visit', { note: 'refused-text' }), newPatientTeam });
+  await client.write({ ...createEdit('b', 'visit', { note: 'text' }), newPatientTeam });
+  await client.write(createEdit('b', 'photo', { data: 'x'.repeat(100_000) }));
+  await client.write(createEdit('b', 'chart', { dose: 10 }));
+  const patients = [];
+  client.addListener('result', ({ mutation }) => patients.push(mutation.patient));
+
+  client.startFollowing();
+
+  await waitUntil(() => assert.deepEqual(patients, ['b', 'b', 'b']));
+});

@@ -8,6 +8,7 @@ import { createEdit, waitUntil } from './support/cluster.js';
 import { readFixture } from './support/files.js';
 import { createPageResponse, decodeBase64, encodePage } from './support/responses.js';
 import {
+  blockForever,
   createOpenStream,
   createRemovalResponse,
   createStatusHandler,
@@ -64,6 +65,26 @@ it('erases the writes of a removed patient only when it is lost, and then confir
     handlers.pull.mock.calls.at(-1).arguments[0].body,
   );
   assert.deepEqual([cursor, isErasurePending], ['removed', false]);
+});
+
+it('keeps a held write of a removed patient after a status call has accepted the token again', async (context) => {
+  const { client, handlers, listStoredRecords } = await openClientWithWrites(context);
+  const status = context.mock.fn(createStatusHandler(HELD, [PATIENT]));
+  status.mock.mockImplementationOnce(DEFAULT_HANDLERS.tokenless);
+  let resolvePull;
+  const firstPull = new Promise((resolve) => (resolvePull = resolve));
+  const pull = context.mock.fn(blockForever);
+  pull.mock.mockImplementationOnce(() => firstPull);
+  Object.assign(handlers, { status, pull });
+  client.startFollowing();
+  await waitUntil(() => assert.ok(status.mock.callCount() >= 2));
+
+  const callCount = status.mock.callCount();
+  resolvePull(createOpenStream(encodePage({ cursor: 'removed', removedPatients: [PATIENT] })));
+  await waitUntil(() => assert.ok(status.mock.callCount() > callCount));
+  await client.stopFollowing();
+
+  assert.deepEqual(await listStoredRecords(), ['held', 'retained']);
 });
 
 it('erases a held write and keeps a retained one after a resync without a token', async (context) => {

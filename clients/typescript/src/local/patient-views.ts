@@ -9,6 +9,7 @@ import type { PatientCopy } from './patient-copy.js';
 import type { RecentSaves } from './recent-saves.js';
 import type { Replica, TeamReplica } from './replica.js';
 import { ShownWrites } from './shown-writes.js';
+import { createsUndeliveredPatient } from './upload-queue.js';
 import type { QueuedMutation, UploadQueue } from './upload-queue.js';
 import type { WriteTracker } from './write-tracker.js';
 
@@ -115,9 +116,12 @@ export class PatientViews {
         .map((entry) => ({ ...entry, version: this.writes.getVersion(entry.key) })),
       // If a restore loses the patient, the server holds the write only for a known team.
       team: edit.team ?? newest?.team ?? creation?.team ?? form.history?.team,
-      // The notes of a new patient must reach the server even if the first write is rejected.
+      // The notes of a new patient must reach the server even if the first write is rejected, or
+      // is lost in a restore before a page has delivered the patient.
       createPatient:
-        edit.createPatient || (creation !== undefined && status !== 'applied' && status !== 'held'),
+        edit.createPatient ||
+        (creation !== undefined &&
+          (status === 'applied' ? createsUndeliveredPatient(creation) : status !== 'held')),
       isCreationObsolete: !edit.createPatient && creation?.isCreationObsolete === true,
       isBaseFinal: givenForm ? this.saves.precedesReplay(givenForm) : !source,
     };

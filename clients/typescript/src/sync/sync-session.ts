@@ -1,6 +1,7 @@
 import { canDependOnToken, isTokenMissing } from '../errors.js';
 import { isRemoval } from '../protocol/events.js';
 import { Semaphore } from '../semaphore.js';
+import type { AttemptOutcome } from './attempt.js';
 import { proveOwner } from './cursor-authentication.js';
 import { PullScheduler } from './pull-scheduler.js';
 import { listPushGroups, pushMutations } from './pusher.js';
@@ -22,8 +23,10 @@ export class SyncSession {
   private readonly listenerRemovers: (() => void)[];
   /** Whether a write or a removal may have made the pulls so far insufficient. */
   private needsFinalPull = false;
-  /** Whether a request has lacked a valid token of the owner since the latest list of teams. */
+  /** Whether the latest request for the list of teams has lacked a valid token of the owner. */
   private isTokenMissing = false;
+  /** Whether the latest status call has lacked one. */
+  private isStatusTokenMissing = false;
 
   constructor(
     private readonly context: SyncContext,
@@ -67,6 +70,7 @@ export class SyncSession {
         this.context.topology.updateTeams(await transport.listTeams(route.selectBaseUrl()));
         route.recordProgress();
         this.isTokenMissing = false;
+        this.isStatusTokenMissing = false;
       } catch (error) {
         this.isTokenMissing ||= canDependOnToken(error);
         throw error;
@@ -128,16 +132,20 @@ export class SyncSession {
       .forEach((team) => this.pulls.startPull(team));
   }
 
-  private async startPushes(): Promise<void> {
+  /** @param skipsRunningTasks whether a task that waits for a quota keeps its delay */
+  private async startPushes(skipsRunningTasks = false): Promise<void> {
     for (const group of await this.context.database.read(({ queue }) => listPushGroups(queue))) {
       const { team, isLarge } = group;
+      const name = `push/${isLarge ? 'large' : 'small'}/${team ?? ''}`;
+      if (skipsRunningTasks && this.runner.isRunning(name)) {
+        continue;
+      }
       const { push, largePush } = this.context.getTeamState(team);
       this.needsFinalPull = true;
-      this.runner.startTask(
-        `push/${isLarge ? 'large' : 'small'}/${team ?? ''}`,
-        team,
-        async (attempt) => {
-          const outcome = await this.pushConnections.runWithPermit(() =>
+      this.runner.startTask(name, team, async (attempt) => {
+        let outcome: AttemptOutcome | undefined;
+        try {
+          outcome = await this.pushConnections.runWithPermit(() =>
             pushMutations(
               attempt,
               group,
@@ -145,13 +153,13 @@ export class SyncSession {
               this.context.config.conflictRules,
             ),
           );
-          // A patient's remaining mutations can be in another group, whose task has already ended.
-          if (outcome === 'finished' || isLarge) {
-            await this.startPushes();
-          }
           return outcome;
-        },
-      );
+        } finally {
+          // Any result can move a patient's remaining mutations to a group that has no task. An
+          // attempt can throw after it has stored results.
+          await this.startPushes(outcome === undefined);
+        }
+      });
     }
   }
 
@@ -161,10 +169,11 @@ export class SyncSession {
       const { outcome, needsPull } = await check
         .requestNextBatch(attempt)
         .catch((error: unknown) => {
-          this.isTokenMissing ||= isTokenMissing(error);
+          this.isStatusTokenMissing ||= isTokenMissing(error);
           this.eraseTextIfTokenIsMissing();
           throw error;
         });
+      this.isStatusTokenMissing = false;
       this.needsFinalPull ||= needsPull;
       return outcome;
     });
@@ -172,7 +181,7 @@ export class SyncSession {
   }
 
   private eraseTextIfTokenIsMissing(): void {
-    if (this.isTokenMissing) {
+    if (this.isTokenMissing || this.isStatusTokenMissing) {
       this.runner.startTask('erase', undefined, async ({ database }) => {
         await database.transactOrDefer(({ writes }) => writes.eraseTextWithoutToken());
         return 'finished';

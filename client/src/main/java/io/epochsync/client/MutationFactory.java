@@ -37,10 +37,13 @@ final class MutationFactory {
     boolean createsPatient = false;
     if (overlay.copy == null && lastWrite != null) {
       team = lastWrite.mutation().team();
-      // If the admission alone is rejected, the later notes must still have a patient.
+      // If the admission alone is rejected, or a restore loses it before a page has delivered the
+      // patient, the later notes must still have a patient.
       createsPatient =
           lastWrite.mutation().createPatient()
-              && (lastWrite.isQueued() || lastWrite.hasStatus(MutationResult.Status.REJECTED));
+              && (lastWrite.isQueued()
+                  || lastWrite.hasStatus(MutationResult.Status.REJECTED)
+                  || lastWrite.getAdmissionTeam() != null);
     }
     ViewVersion base =
         edit.baseVersion() != null

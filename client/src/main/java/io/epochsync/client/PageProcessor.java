@@ -170,9 +170,11 @@ final class PageProcessor {
         writeQueue.recordState(state);
       } else if (event instanceof Event.Resync && UnsavedRemovals.clearsTeam(event)) {
         writeQueue.recordTeamResync(team);
-      } else if (event instanceof Event.RemoveTeam removal
-          && removal.reason() == Event.RemoveReason.DEVICE_REVOKED) {
-        writeQueue.eraseTextOfRevokedDevice();
+      } else if (event instanceof Event.RemoveTeam removal) {
+        writeQueue.recordTeamRemoval(team);
+        if (removal.reason() == Event.RemoveReason.DEVICE_REVOKED) {
+          writeQueue.eraseTextOfRevokedDevice();
+        }
       }
     }
     return outcome;

@@ -66,8 +66,11 @@ final class SyncEngine implements RequestLoop.Observer {
   private long requiredDirectoryGeneration;
   private boolean hasDirectoryFailed;
 
-  /** Whether a request has lacked a valid token of the owner since the latest list of teams. */
+  /** Whether the latest request for the list of teams has lacked a valid token of the owner. */
   private boolean isTokenMissing;
+
+  /** Whether a status call has lacked one since the last {@link #advanceRequests}. */
+  private boolean isStatusTokenMissing;
 
   SyncEngine(
       SyncContext context,
@@ -197,8 +200,10 @@ final class SyncEngine implements RequestLoop.Observer {
       return;
     }
     hasDirectoryFailed |= source instanceof TeamDirectory;
+    // The token of a failed push or pull can be renewed long before the next list of teams.
     isTokenMissing |=
-        problem.isTokenMissing() || (source instanceof TeamDirectory && !problem.isTransient());
+        source instanceof TeamDirectory && (problem.isTokenMissing() || !problem.isTransient());
+    isStatusTokenMissing |= source instanceof StatusChecker && problem.isTokenMissing();
     for (Sync sync : syncs) {
       sync.lastProblem = problem;
       if (isPermanent) {
@@ -249,7 +254,8 @@ final class SyncEngine implements RequestLoop.Observer {
       statusChecker.requestRound();
     }
     statusChecker.poll();
-    if (isTokenMissing) {
+    if (isTokenMissing || isStatusTokenMissing) {
+      isStatusTokenMissing = false;
       updateStorage(writeQueue::eraseTextWithoutToken);
     }
     boolean hasOutdatedCopy = outdatedCopies.takePullRequest();

@@ -317,6 +317,17 @@ final class WriteQueue {
     }
   }
 
+  /** Retains the applied writes to the patients that the removed {@code team} never delivered. */
+  void recordTeamRemoval(String team) {
+    for (LocalWrite write : store.getWrites().listWrites()) {
+      if (write.hasStatus(Status.APPLIED)
+          && team.equals(write.mutation().team())
+          && patientReader.isCopyMissing(write)) {
+        replaceWrite(write, retainedWrites.markRetained(write));
+      }
+    }
+  }
+
   /** Returns whether a write has text whose purge no pull would report. */
   boolean hasUncheckedText() {
     return !store.getWrites().listUncheckedWrites().isEmpty()

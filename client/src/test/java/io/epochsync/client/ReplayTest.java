@@ -5,6 +5,8 @@ import static io.epochsync.client.Pages.createPage;
 import static io.epochsync.client.Pages.createState;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochsync.protocol.Event;
+import io.epochsync.protocol.Operation;
 import io.epochsync.protocol.Page;
 import java.time.Duration;
 import java.util.List;
@@ -87,6 +89,53 @@ final class ReplayTest extends ScriptedClientTest {
     assertThat(storage.load().writes())
         .extracting(write -> write.listRecords().size())
         .containsExactly(1, 0);
+  }
+
+  @Test
+  void removalAfterTokenRenewalKeepsHeldWrite() {
+    startFollowing();
+    writePulse(71);
+    transport.getOpen(PUSH).respond(401, "{'code':'unauthenticated'}");
+    measureDelayMillis(PUSH);
+    transport.getOpen(PUSH).respond(200, "{'results':[{'status':'held','reason':'conflict'}]}");
+
+    transport.getOpen(PULL).streamPage(createPage("c2", createRemoval("p1")));
+    assertThat(storage.load().writes().get(0).listRecords()).containsExactly("chart");
+
+    transport.getOpen(STATUS).respond(401, "{'code':'unauthenticated'}");
+    assertThat(storage.load().writes().get(0).listRecords()).isEmpty();
+  }
+
+  @Test
+  void deviceRevocationErasesUndeliveredAdmission() {
+    applyUndeliveredAdmission();
+    client.startFollowing();
+    transport.getOpen(TEAMS).respond(401, "{'code':'unauthenticated'}");
+    assertThat(storage.load().writes()).hasSize(1);
+
+    transport
+        .getOpen(PULL)
+        .respond(createPage(null, new Event.RemoveTeam(Event.RemoveReason.DEVICE_REVOKED)));
+
+    assertThat(storage.load().writes()).isEmpty();
+  }
+
+  @Test
+  void writeAfterUndeliveredAdmissionCreatesThePatient() {
+    applyUndeliveredAdmission();
+
+    writeNote("p2", 1);
+
+    assertThat(client.listWrites().get(0).mutation().createPatient()).isTrue();
+  }
+
+  /** Leaves the client stopped, with an applied admission of p2 that no page has delivered. */
+  private void applyUndeliveredAdmission() {
+    startFollowing();
+    client.write(Edit.of("p2", Operation.create("chart")).createPatientIn("north"));
+    transport.getOpen(PUSH).respond(200, "{'results':[{'status':'applied','version':1}]}");
+    client.close();
+    openClient();
   }
 
   @Test
