@@ -9,7 +9,7 @@ from checks import assert_equal, assert_true, log_message, run_scenarios
 from cluster import Cluster, create_mutation, generate_text
 
 HEAP = os.environ.get("CASE_HEAP", "384m")
-PATIENT_COUNT = int(os.environ.get("CASE_PATIENT_COUNT", 16))
+PATIENT_COUNT = int(os.environ.get("CASE_PATIENT_COUNT", 26))
 WRITE_COUNT = 22
 START_COUNT = 3
 
@@ -37,7 +37,7 @@ def check_catch_up():
                 cluster.call_admin("POST", f"patients/{patient}/held/release", {"keys": keys}, nodes=[0, 1], timeout=30)
             for start in range(START_COUNT):
                 cluster.start_node(2)
-                is_settled = cluster.wait_until_settled(60)
+                is_settled = cluster.wait_until_settled(180)
                 time.sleep(3)
                 log_message("start", start, "settled:", is_settled, cluster.describe_exits())
                 if 2 not in cluster.get_exit_codes():
