@@ -11,6 +11,7 @@ import io.epochsync.protocol.Operation;
 import io.epochsync.protocol.Operations;
 import io.epochsync.simulation.cluster.ClusterShape;
 import io.epochsync.simulation.cluster.SimulatedSocket;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -27,6 +28,7 @@ final class LargeImportTest {
   void patientThatExceedsTheMemoryOfResponsesIsRead() {
     Scenario scenario = new Scenario(SMALL_HEAP);
     Operation chart = Operation.create("chart", Edit.createTextField("note", "a".repeat(2 << 20)));
+    List<Operation> records = new ArrayList<>();
     scenario.awaitResult(
         scenario.administrator.importPatient("p1", List.of("north"), Operations.of(chart)));
     CompletableFuture<ApiException> outcome = new CompletableFuture<>();
@@ -38,6 +40,9 @@ final class LargeImportTest {
         new SimulatedSocket.Receiver() {
           @Override
           public void onResponse(GatedResponse response) {
+            ((GatedResponse.Patient) response)
+                .records()
+                .forEach(chunk -> records.addAll(chunk.decode()));
             outcome.complete(null);
           }
 
@@ -48,6 +53,7 @@ final class LargeImportTest {
         });
 
     assertThat(scenario.awaitResult(outcome)).isNull();
+    assertThat(Operations.encode(records)).isEqualTo(Operations.of(chart));
   }
 
   @Test

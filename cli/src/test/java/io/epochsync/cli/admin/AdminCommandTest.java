@@ -110,6 +110,7 @@ final class AdminCommandTest {
     Path file = interruptImport();
     assertThat(admin.runSuccessfully("import", file)).contains("created: 1000", "existing: 9000");
     assertThat(importedLines).hasSize(10_000);
+    assertThat(requestCount).hasValue(10);
     assertThat(Path.of(file + ".checkpoint")).doesNotExist();
   }
 

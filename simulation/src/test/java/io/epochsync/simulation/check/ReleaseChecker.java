@@ -123,6 +123,7 @@ final class ReleaseChecker {
     }
     hasCause |=
         release.reviewedVersion() != null
+            && release.reviewedVersion() < writes.getFinalVersion(release.patient())
             && heldKeys.stream()
                 .flatMap(key -> writes.getTrace(key).mutation.operations().listRecords().stream())
                 .anyMatch(checkers.access().getPurgedRecords(release.patient())::contains);
