@@ -123,8 +123,9 @@ final class ErasureTest {
     assertThat(fixture.findMarkers()).isEmpty();
   }
 
-  @Test
-  void purgeIsNotErasedWhileAnOldCopyOfADiskHasItsData() {
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void purgeIsNotErasedWhileAnOldCopyOfADiskHasItsData(boolean pausesOtherNodes) {
     Fixture fixture = new Fixture(FOUR_NODES);
     String purge = fixture.createAndPurgePatient();
     SimulatedNode node = fixture.cluster.getNodes().get(2);
@@ -136,12 +137,29 @@ final class ErasureTest {
     node.restoreBackup(copy);
     node.startProcess();
     fixture.scheduler.runUntil("the node is ready", 60_000, node::isReady);
+    if (pausesOtherNodes) {
+      assertThat(fixture.readStatus(purge).pendingReplicas()).containsExactly(2);
+      node.killProcess();
+      fixture.scheduler.runFor(5_000);
+      for (SimulatedNode other : fixture.cluster.getNodes()) {
+        if (!other.equals(node)) {
+          other.pauseProcess();
+          fixture.scheduler.runFor(5_000);
+          other.getMachine().getLoop().resume();
+          fixture.scheduler.runFor(5_000);
+        }
+      }
+      fixture.scheduler.runFor(20_000);
+    }
 
     AdminService.PurgeStatus status = fixture.readStatus(purge);
     assertThat(status.purge().stage()).isNotEqualTo(Purge.Stage.ERASED);
     assertThat(status.pendingReplicas()).containsExactly(2);
     assertThat(fixture.callNode(process -> process.getReportService().listPurges(null, 10)).items())
         .noneMatch(listed -> listed.stage() == Purge.Stage.ERASED);
+    if (pausesOtherNodes) {
+      node.startProcess();
+    }
     fixture.awaitErasure(purge, SWEEP_TIMEOUT_MILLIS);
     assertThat(fixture.findMarkers()).isEmpty();
   }

@@ -207,6 +207,9 @@ public sealed interface Command {
   /** Moves the directory's first {@code purgeCount} purges to {@code stage}, unless erased. */
   record AdvancePurges(long purgeCount, Purge.Stage stage) implements Command {}
 
+  /** Replaces the list of nodes whose old disks have brought erased data back. */
+  record SetOldDisks(List<Integer> nodes) implements Command {}
+
   /** Records the pulls that a replica has served recently. */
   record RecordPulls(List<DeviceSync> syncs) implements Command {}
 

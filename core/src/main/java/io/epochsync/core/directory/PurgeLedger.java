@@ -36,6 +36,7 @@ public final class PurgeLedger {
   private static final RecordCodec<Purge> CODEC = RecordCodec.of(Purge.class);
   private static final RecordCodec<Key> KEY_CODEC = RecordCodec.of(Key.class);
   private static final RecordCodec<Head> HEAD_CODEC = RecordCodec.of(Head.class);
+  private static final RecordCodec<OldDisks> OLD_DISKS_CODEC = RecordCodec.of(OldDisks.class);
 
   /** The memory of a record ID until a checkpoint has stored its purge. */
   private static final int BUFFERED_BYTES_PER_RECORD = 100;
@@ -57,6 +58,7 @@ public final class PurgeLedger {
   private final Set<String> atomicIds = new HashSet<>();
 
   private long purgeCount;
+  private List<Integer> oldDiskNodes = List.of();
 
   private record Key(String text) {
     RowValue<Key> toValue() {
@@ -65,6 +67,8 @@ public final class PurgeLedger {
   }
 
   private record Head(long purgeCount) {}
+
+  private record OldDisks(List<Integer> nodes) {}
 
   PurgeLedger(CachedStore store) {
     this.store = store;
@@ -75,6 +79,19 @@ public final class PurgeLedger {
 
   public long getPurgeCount() {
     return purgeCount;
+  }
+
+  /** Returns the nodes whose old disks have brought erased data back. Partition 0 stores them. */
+  public List<Integer> getOldDiskNodes() {
+    return oldDiskNodes;
+  }
+
+  public void setOldDiskNodes(List<Integer> nodes) {
+    oldDiskNodes = List.copyOf(nodes);
+    store
+        .changes
+        .getNextCheckpoint()
+        .putRow(Table.OLD_DISKS.getPrefix(), OLD_DISKS_CODEC, new OldDisks(oldDiskNodes));
   }
 
   /** Returns the purges that are not erased yet, oldest first, without their record IDs. */
@@ -151,6 +168,7 @@ public final class PurgeLedger {
   void load(Store source) {
     PagedMap.loadBoundaries(source, Table.PURGE, name -> requireNonNull(indexesByName.get(name)));
     Table.PURGE_HEAD.loadRows(source, HEAD_CODEC, head -> purgeCount = head.purgeCount);
+    Table.OLD_DISKS.loadRows(source, OLD_DISKS_CODEC, disks -> oldDiskNodes = disks.nodes);
     Table.UNERASED_PURGE.loadRows(
         source,
         KEY_CODEC,

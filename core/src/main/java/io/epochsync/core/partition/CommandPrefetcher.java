@@ -89,6 +89,7 @@ record CommandPrefetcher(
           Command.RecordCall _,
           Command.RunOnce _,
           Command.AdvancePurges _,
+          Command.SetOldDisks _,
           Command.SetExport _,
           Command.ReportBackups _,
           Command.SetLateNotes _,

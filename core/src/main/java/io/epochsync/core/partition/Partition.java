@@ -563,6 +563,7 @@ public final class Partition {
           directory
               .getPurgeLedger()
               .advancePurges(advance.purgeCount(), advance.stage(), timeMillis);
+      case Command.SetOldDisks disks -> directory.getPurgeLedger().setOldDiskNodes(disks.nodes());
       case Command.RecordSyncs batch -> applyCommand(batch.toPulls(), timeMillis);
       case Command.RecordPulls batch ->
           batch

@@ -52,7 +52,8 @@ public enum Table {
   REVOKED_DEVICE,
   PENDING_FOLD,
   INBOX_FRAGMENT,
-  SUSPENDED_USER;
+  SUSPENDED_USER,
+  OLD_DISKS;
 
   /** Returns a writer that holds the prefix of this table's keys. */
   public ByteWriter startKey() {

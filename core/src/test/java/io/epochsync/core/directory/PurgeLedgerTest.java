@@ -51,6 +51,20 @@ final class PurgeLedgerTest {
   }
 
   @Test
+  void restartLoadsTheOldDiskNodes() {
+    TestCluster cluster = new TestCluster();
+    TestReplica replica = cluster.getLeader(0);
+    for (List<Integer> nodes : List.of(List.of(1, 3), List.<Integer>of())) {
+      cluster.commitCommand(0, new Command.SetOldDisks(nodes));
+      replica.writeCheckpoint();
+      replica.reloadPartition();
+
+      assertThat(replica.getPartition().getDirectory().getPurgeLedger().getOldDiskNodes())
+          .isEqualTo(nodes);
+    }
+  }
+
+  @Test
   void restartLoadsOnlyUnerasedPurgesAndListsAll() {
     TestCluster cluster = new TestCluster();
     int partition = cluster.getDirectoryPartition("p1");

@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.epochsync.cluster.ClusterView;
 import io.epochsync.cluster.RpcTypes;
 import io.epochsync.cluster.api.ApiCalls;
+import io.epochsync.cluster.data.replica.CommandQueue;
 import io.epochsync.cluster.data.replica.PartitionLeader;
 import io.epochsync.cluster.data.routing.PartitionCall;
 import io.epochsync.cluster.data.routing.PartitionRouter;
@@ -14,6 +15,8 @@ import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.command.Command;
 import io.epochsync.core.directory.Purge;
+import io.epochsync.core.directory.PurgeLedger;
+import io.epochsync.core.model.FeatureLevel;
 import io.epochsync.core.model.TeamRef;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -32,8 +35,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Starts sweeps, polls the nodes, and marks purges as erased. It runs on the leader of {@link
- * #PARTITION} for one term, and has no durable state: its successor finds the purges in stage
- * {@code SWEEPING} and starts a new sweep. Owned by the event loop.
+ * #PARTITION} for one term. Its successor finds the purges in stage {@code SWEEPING} and the stored
+ * old disks, and starts a new sweep. Owned by the event loop.
  *
  * <p>A node that has reported can still receive old data from one that has not, through a new
  * replica or a snapshot. Either changes the node's generation. Reports therefore count only if the
@@ -81,6 +84,8 @@ public final class SweepCoordinator {
   private final PeerRpc rpc;
   private final ClusterView view;
   private final PartitionRouter router;
+  private final PurgeLedger ledger;
+  private final CommandQueue commands;
   private final long[] erasedPurgeCounts;
 
   /** The nodes that have failed the {@link OldDiskCheck}, until a sweep has ended. */
@@ -116,11 +121,22 @@ public final class SweepCoordinator {
 
   public record PendingNodes(List<Integer> nodes) {}
 
-  public SweepCoordinator(EventLoop loop, PeerRpc rpc, ClusterView view, PartitionRouter router) {
+  public SweepCoordinator(
+      EventLoop loop,
+      PeerRpc rpc,
+      ClusterView view,
+      PartitionRouter router,
+      PurgeLedger ledger,
+      CommandQueue commands) {
     this.loop = loop;
     this.rpc = rpc;
     this.view = view;
     this.router = router;
+    this.ledger = ledger;
+    this.commands = commands;
+    oldDiskNodes.addAll(ledger.getOldDiskNodes());
+    isFullSweepRequested = !oldDiskNodes.isEmpty();
+    isSweepRequested = isFullSweepRequested;
     erasedPurgeCounts = new long[view.getPartitionCount()];
     nextBacklogCheckMillis = loop.getMonotonicMillis();
     scheduleStep(RETRY_DELAY_MILLIS);
@@ -147,7 +163,9 @@ public final class SweepCoordinator {
 
   private CompletableFuture<PendingNodes> listPendingNodes(PurgePosition purge) {
     if (purge.isErased) {
-      return checkDisksForStatus().thenApply(_ -> selectNodes(oldDiskNodes::contains));
+      return checkDisksForStatus()
+          .thenCompose(_ -> storeOldDisks())
+          .thenApply(_ -> selectNodes(oldDiskNodes::contains));
     }
     return completedFuture(
         selectNodes(
@@ -194,6 +212,15 @@ public final class SweepCoordinator {
     return completion;
   }
 
+  /** A successor cannot repeat the check of a node that has stopped since. */
+  private CompletableFuture<Void> storeOldDisks() {
+    List<Integer> nodes = oldDiskNodes.stream().sorted().toList();
+    return nodes.equals(ledger.getOldDiskNodes())
+            || view.getFeatureLevel() < FeatureLevel.ATOMIC_CALLS
+        ? completedFuture(null)
+        : commands.commit(new Command.SetOldDisks(nodes)).thenAccept(_ -> {});
+  }
+
   private void recordErasedCounts(List<SweepPreparation.Backlog> backlogs) {
     knownErasedCounts =
         backlogs.stream()
@@ -216,7 +243,11 @@ public final class SweepCoordinator {
     timer = null;
     Futures.onComplete(
         loop,
-        checkBacklog().thenCompose(_ -> startRequestedSweep()).thenCompose(_ -> pollNodes()),
+        checkBacklog()
+            .thenCompose(_ -> storeOldDisks())
+            .thenCompose(_ -> startRequestedSweep())
+            .thenCompose(_ -> pollNodes())
+            .thenCompose(_ -> storeOldDisks()),
         _ -> scheduleStep(computeStepDelay()),
         failure -> {
           LOG.warn("Erasure sweeps are waiting: {}", ApiCalls.toApiException(failure).getMessage());

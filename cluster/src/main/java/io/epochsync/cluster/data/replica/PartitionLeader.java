@@ -94,7 +94,13 @@ public final class PartitionLeader {
             leases);
     sweeps =
         replica.partition == SweepCoordinator.PARTITION
-            ? new SweepCoordinator(loop, rpc, view, router)
+            ? new SweepCoordinator(
+                loop,
+                rpc,
+                view,
+                router,
+                replica.getState().getDirectory().getPurgeLedger(),
+                commands)
             : null;
     access =
         new AccessDriver(
