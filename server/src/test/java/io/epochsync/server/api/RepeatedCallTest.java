@@ -72,6 +72,23 @@ class RepeatedCallTest {
     }
   }
 
+  @Test
+  void repeatedImportSkipsThePatientAgainAfterItsPurge(@TempDir Path directory) throws Exception {
+    try (TestNode node = new TestNode(directory)) {
+      node.createTeam("north", "nurse", "p1", "text");
+      Call skippedImport =
+          new Call(
+              "POST /v1/admin/import",
+              "{'patient':'p1','teams':['north'],'records':[{'record':'chart','fields':{'a':1}}]}");
+      String firstResult = sendCall(node, skippedImport);
+      assertThat(firstResult).contains("already_exists");
+
+      node.callAsAdmin("POST /v1/admin/purges", "{'scope':'patient','patient':'p1'}");
+
+      assertThat(sendCall(node, skippedImport)).isEqualTo(firstResult);
+    }
+  }
+
   private static Call prepareCall(TestNode node, Endpoint endpoint) throws Exception {
     String path = endpoint.path();
     String key = "k" + Integer.toHexString(path.hashCode());

@@ -253,19 +253,26 @@ final class PatientImport {
   /** A purge of {@code patient} erases the mutation's key, so the directory keeps the outcome. */
   private CompletableFuture<ImportOutcome> recordFill(
       AdminCall part, String patient, ImportOutcome outcome) {
-    if (part.key() == null
-        || (outcome != ImportOutcome.FILLED && outcome != ImportOutcome.PURGED)) {
+    if (part.key() == null || outcome == ImportOutcome.TOO_LARGE) {
       return completedFuture(outcome);
     }
     return directories
         .recordStatus(
             part.createPart(0),
             Target.ofPatient(patient),
-            outcome == ImportOutcome.FILLED
-                ? AccessOutcome.Status.FILLED
-                : AccessOutcome.Status.PATIENT_PURGED)
+            switch (outcome) {
+              case FILLED -> AccessOutcome.Status.FILLED;
+              case PURGED -> AccessOutcome.Status.PATIENT_PURGED;
+              default -> AccessOutcome.Status.UNCHANGED;
+            })
         .thenApply(
-            status -> status == AccessOutcome.Status.FILLED ? ImportOutcome.FILLED : outcome);
+            status ->
+                switch (status) {
+                  case FILLED -> ImportOutcome.FILLED;
+                  case UNCHANGED ->
+                      outcome == ImportOutcome.PURGED ? ImportOutcome.EXISTING : outcome;
+                  default -> outcome;
+                });
   }
 
   /** Fails if the caller is suspended. Concurrent lines share a check, and keep their order. */
