@@ -22,6 +22,8 @@ import org.slf4j.LoggerFactory;
 final class WarmUp implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(WarmUp.class);
   private static final long READINESS_POLL_MILLIS = 100;
+  private static final int MAX_LISTING_ATTEMPTS = 5;
+  private static final long RETRY_DELAY_MILLIS = 200;
 
   /** A listing of all teams reads this many writes in each partition. */
   private static final int MIXED_PAGE_LIMIT = 10;
@@ -60,7 +62,18 @@ final class WarmUp implements AutoCloseable {
   private static void listHeldWrites(ClusterNode node, @Nullable String team, int limit)
       throws ExecutionException, InterruptedException {
     var filter = new HeldWriteService.Filter(team, null, null, false, null, null);
-    var listing = node.getHeldWriteService().listHeldWrites(filter, null, null, limit).get();
-    var _ = Response.createListing("held", listing, HeldDocuments::describeWrite).body().get();
+    for (int attempt = 1; ; attempt++) {
+      try {
+        var listing = node.getHeldWriteService().listHeldWrites(filter, null, null, limit).get();
+        var _ = Response.createListing("held", listing, HeldDocuments::describeWrite).body().get();
+        return;
+      } catch (ExecutionException failure) {
+        // A listing is refused if a replica starts during it, which is likely after a node's start.
+        if (attempt == MAX_LISTING_ATTEMPTS) {
+          throw failure;
+        }
+        Thread.sleep(RETRY_DELAY_MILLIS);
+      }
+    }
   }
 }
