@@ -8,6 +8,7 @@ import io.epochsync.server.Node;
 import io.epochsync.server.config.ConfigLoader;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.Callable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,6 +19,9 @@ import picocli.CommandLine.Option;
 @Command(name = "server", description = "Run one node.")
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 final class ServerCommand implements Callable<Integer> {
+  /** Closing the store blocks on a hung disk. A restart recovers as it does after a crash. */
+  private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(15);
+
   @Option(
       names = "--config",
       required = true,
@@ -39,9 +43,22 @@ final class ServerCommand implements Callable<Integer> {
       selectJsonLogs();
     }
     Node node = Node.start(ConfigLoader.load(configFile), createsCluster);
-    Runtime.getRuntime().addShutdownHook(new Thread(node::close, "node-shutdown"));
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> closeNode(node), "node-shutdown"));
     Thread.currentThread().join();
     return 0;
+  }
+
+  private static void closeNode(Node node) {
+    try {
+      if (!Thread.ofPlatform().name("node-close").daemon().start(node::close).join(CLOSE_TIMEOUT)) {
+        LoggerFactory.getLogger(ServerCommand.class)
+            .warn(
+                "the node has not closed within {} s, so the process exits",
+                CLOSE_TIMEOUT.toSeconds());
+      }
+    } catch (InterruptedException interruption) {
+      Thread.currentThread().interrupt();
+    }
   }
 
   private static void selectJsonLogs() {

@@ -80,6 +80,11 @@ public interface DataPlane {
     return false;
   }
 
+  /** Returns whether new data is refused once a partition has no majority without this node. */
+  default boolean hasDiskShortage() {
+    return false;
+  }
+
   default boolean leadsPartition(int partition) {
     return false;
   }

@@ -42,6 +42,9 @@ public interface RaftHost {
   /** Returns whether a write to the log has not returned for so long that no replica can serve. */
   boolean isLogHung();
 
+  /** Returns whether a leader withholds committed entries because this node's disk is full. */
+  boolean isMissingEntries();
+
   /**
    * Returns the groups that have a replica in the write-ahead log, with that replica's identity.
    */

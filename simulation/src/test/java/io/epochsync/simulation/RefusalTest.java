@@ -3,6 +3,7 @@ package io.epochsync.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.epochsync.cluster.api.ClusterStatus;
 import io.epochsync.cluster.data.Shortage;
 import io.epochsync.protocol.Mutation;
 import io.epochsync.protocol.MutationResult;
@@ -39,6 +40,19 @@ final class RefusalTest {
     assertThat(pushMutations(List.of(createWrite("p1"))))
         .extracting(MutationResult::status)
         .containsExactly(Status.APPLIED);
+  }
+
+  @Test
+  void replicaWithDiskShortageIsNotCaughtUp() {
+    setShortage(DISK_SHORTAGE, scenario.otherNode);
+
+    ClusterStatus status =
+        scenario.awaitResult(scenario.leader.getProcess().getClusterService().getStatus());
+    assertThat(status.partitions())
+        .flatMap(ClusterStatus.Group::replicas)
+        .isNotEmpty()
+        .allMatch(
+            replica -> replica.isCaughtUp() == (replica.node() != scenario.otherNode.getId()));
   }
 
   @Test

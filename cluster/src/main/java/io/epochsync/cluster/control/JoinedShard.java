@@ -78,7 +78,10 @@ final class JoinedShard {
   }
 
   List<ReplicaReport> createReports() {
-    return replicas.createReports();
+    List<ReplicaReport> reports = replicas.createReports();
+    return dataPlane.hasDiskShortage()
+        ? reports.stream().map(ReplicaReport::withDiskShortage).toList()
+        : reports;
   }
 
   ShardLoad getLoad() {

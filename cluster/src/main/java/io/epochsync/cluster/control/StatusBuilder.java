@@ -139,6 +139,7 @@ record StatusBuilder(ClusterState state, Observation observation, List<Integer> 
               highestIndex - report.appliedIndex(),
               report.waitingFor(),
               leadership != null
+                  && !report.hasDiskShortage()
                   && (member.node() == leader
                       || leadership.successorNodes().contains(member.node()))));
     }

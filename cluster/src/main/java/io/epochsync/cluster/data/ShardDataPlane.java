@@ -382,6 +382,15 @@ final class ShardDataPlane implements DataPlane {
   }
 
   @Override
+  public boolean hasDiskShortage() {
+    return config
+        .shortage()
+        .get()
+        .filter(shortage -> shortage.kind() != Shortage.Kind.MEMORY)
+        .isPresent();
+  }
+
+  @Override
   public boolean hasBulkLoad() {
     return bulkLoad.isUnderBulkLoad() || cacheWarmer.isInWave();
   }

@@ -102,6 +102,19 @@ class RecoveryTest {
   }
 
   @Test
+  void nodeWithFullDiskIsNeitherReadyNorSettled() {
+    TestNode node = cluster.getNode(2);
+    node.getMachine().getDisk().limitFreeBytes(0);
+    cluster.runFor(10_000);
+    assertThat(node.getWaitReason()).contains("waiting for free disk space");
+    assertThat(cluster.getStatus().isSettled()).isFalse();
+
+    node.getMachine().getDisk().limitFreeBytes(1L << 40);
+    cluster.assertFullyReplicated();
+    assertThat(node.isReady()).isTrue();
+  }
+
+  @Test
   void nodeWithHungDiskIsNeitherReadyNorSettled() {
     TestNode node = cluster.getNode(2);
     node.getMachine().getLoop().setJobsSuspended(EventLoop.Priority.LOG_WRITE, true);

@@ -75,6 +75,7 @@ final class LogWriter {
   private long syncMillis;
   private volatile long writeStartMillis;
   private volatile long diskFullMillis;
+  private volatile long withheldEntriesMillis = Long.MIN_VALUE;
   private volatile boolean isWriting;
   private volatile boolean isWriteBlocked;
   private volatile boolean isSpaceLow;
@@ -188,6 +189,14 @@ final class LogWriter {
    */
   boolean isHungSince(long limitMillis) {
     return isWriting && !isWriteBlocked && writeStartMillis < limitMillis;
+  }
+
+  void recordWithheldEntries(long nowMillis) {
+    withheldEntriesMillis = nowMillis;
+  }
+
+  boolean hasWithheldEntriesSince(long limitMillis) {
+    return withheldEntriesMillis >= limitMillis;
   }
 
   synchronized int getLastRecoveredSegment() {

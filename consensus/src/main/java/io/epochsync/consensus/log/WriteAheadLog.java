@@ -147,6 +147,17 @@ public final class WriteAheadLog {
     return writer.isHungSince(loop.getMonotonicMillis() - 10 * config.electionTimeoutMillis());
   }
 
+  /** Records that a leader has withheld committed entries because the disk is full. */
+  public void recordWithheldEntries() {
+    writer.recordWithheldEntries(loop.getMonotonicMillis());
+  }
+
+  /** Returns whether any shard has recorded withheld entries within two election timeouts. */
+  public boolean isMissingEntries() {
+    return writer.hasWithheldEntriesSince(
+        loop.getMonotonicMillis() - 2 * config.electionTimeoutMillis());
+  }
+
   /** Returns the last segment that can hold entries of a group that recovery has discarded. */
   public int getLastRecoveredSegment() {
     return writer.getLastRecoveredSegment();

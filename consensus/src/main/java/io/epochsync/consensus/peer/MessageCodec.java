@@ -141,7 +141,7 @@ final class MessageCodec {
               .writeLong(rejected.suggestedNextIndex());
       case RaftMessage.Heartbeat heartbeat -> {
         heartbeat.committed().write(writeType(output, BodyType.HEARTBEAT));
-        output.writeLong(heartbeat.sequence());
+        output.writeLong(heartbeat.sequence()).writeBoolean(heartbeat.hasWithheldEntries());
       }
       case RaftMessage.HeartbeatResponse response ->
           writeType(output, BodyType.HEARTBEAT_RESPONSE)
@@ -183,7 +183,8 @@ final class MessageCodec {
               LogPosition.read(input), input.readLong(), input.readInt(), readEntries(input));
       case APPEND_ACCEPTED -> new RaftMessage.AppendAccepted(input.readLong());
       case APPEND_REJECTED -> new RaftMessage.AppendRejected(input.readInt(), input.readLong());
-      case HEARTBEAT -> new RaftMessage.Heartbeat(LogPosition.read(input), input.readLong());
+      case HEARTBEAT ->
+          new RaftMessage.Heartbeat(LogPosition.read(input), input.readLong(), input.readBoolean());
       case HEARTBEAT_RESPONSE ->
           new RaftMessage.HeartbeatResponse(
               input.readLong(),

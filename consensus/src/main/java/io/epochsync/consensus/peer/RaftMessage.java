@@ -25,8 +25,10 @@ public sealed interface RaftMessage {
    * Asserts leadership and tells the follower that {@code committed} is committed.
    *
    * @param sequence echoed by the response; 0 asks for no response
+   * @param hasWithheldEntries whether committed entries are unsent and the follower's disk is full
    */
-  record Heartbeat(LogPosition committed, long sequence) implements RaftMessage {}
+  record Heartbeat(LogPosition committed, long sequence, boolean hasWithheldEntries)
+      implements RaftMessage {}
 
   /**
    * Sent without waiting for a sync, so it says nothing about durability.

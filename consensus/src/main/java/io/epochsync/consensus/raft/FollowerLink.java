@@ -299,6 +299,7 @@ final class FollowerLink {
     sentCommitIndex = Math.min(log.getCommitIndex(), nextIndex - 1);
     return new RaftMessage.Heartbeat(
         sentCommitIndex < log.getBaseIndex() ? LogPosition.ZERO : log.getPosition(sentCommitIndex),
-        sequence);
+        sequence,
+        isDiskFull && sentCommitIndex < log.getCommitIndex());
   }
 }

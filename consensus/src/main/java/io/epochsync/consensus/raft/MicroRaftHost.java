@@ -106,6 +106,11 @@ final class MicroRaftHost implements RaftHost {
     return wal.isHung();
   }
 
+  @Override
+  public boolean isMissingEntries() {
+    return wal.isMissingEntries();
+  }
+
   private static boolean isReplaying(Replica replica) {
     GroupLog log = replica.getLog();
     return !replica.isStopped()

@@ -228,6 +228,9 @@ final class Participant {
 
   private void onHeartbeat(Member leader, RaftMessage.Heartbeat heartbeat) {
     followLeader(leader);
+    if (heartbeat.hasWithheldEntries()) {
+      context.wal().recordWithheldEntries();
+    }
     LogPosition committed = heartbeat.committed();
     if (committed.index() > log.getCommitIndex() && log.contains(committed)) {
       core.append(leader, log.getCurrentTerm(), committed, committed.index(), List.of());

@@ -54,7 +54,7 @@ final class MessageCodecTest {
                 List.of(values.createEntry(), values.createEntry())),
             new RaftMessage.AppendAccepted(values.createLong()),
             new RaftMessage.AppendRejected(values.createInt(), values.createLong()),
-            new RaftMessage.Heartbeat(values.createPosition(), values.createLong()),
+            new RaftMessage.Heartbeat(values.createPosition(), values.createLong(), true),
             new RaftMessage.HeartbeatResponse(
                 values.createLong(),
                 values.createLong(),

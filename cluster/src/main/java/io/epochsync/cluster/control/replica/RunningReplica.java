@@ -71,6 +71,9 @@ final class RunningReplica {
     if (host.isLogHung()) {
       return "waiting for a write to the node's log, whose disk does not respond";
     }
+    if (host.isMissingEntries()) {
+      return "waiting for free disk space, without which the node gets no log entries";
+    }
     if (!raft.isServing()) {
       return raft.getStatus().waitReason();
     }
@@ -117,7 +120,8 @@ final class RunningReplica {
         status.appliedIndex(),
         findWaitReason(),
         loadMeter.measureLoad(data.getLoadCounter(), raft.isLeader(), nowMillis),
-        leadership);
+        leadership,
+        false);
   }
 
   CompletableFuture<Void> saveCheckpoint() {

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param shard the index of the node's shard that owns the replica
  * @param waitingFor what the replica waits for before it serves, or null if it serves
  * @param leadership null unless the replica leads
+ * @param hasDiskShortage see {@link io.epochsync.cluster.DataPlane#hasDiskShortage}
  */
 public record ReplicaReport(
     int group,
@@ -20,7 +21,8 @@ public record ReplicaReport(
     long appliedIndex,
     @Nullable String waitingFor,
     Load load,
-    @Nullable Leadership leadership) {
+    @Nullable Leadership leadership,
+    boolean hasDiskShortage) {
   /**
    * Served work per second.
    *
@@ -42,7 +44,11 @@ public record ReplicaReport(
 
   /** Returns the report of a replica that is not running, and so has no use for a shard. */
   public static ReplicaReport createWaiting(int group, String waitingFor) {
-    return new ReplicaReport(group, Shard.MAIN_INDEX, 0, waitingFor, Load.NONE, null);
+    return new ReplicaReport(group, Shard.MAIN_INDEX, 0, waitingFor, Load.NONE, null, false);
+  }
+
+  public ReplicaReport withDiskShortage() {
+    return new ReplicaReport(group, shard, appliedIndex, waitingFor, load, leadership, true);
   }
 
   static ReplicaReport read(ByteReader reader) {
@@ -57,7 +63,8 @@ public record ReplicaReport(
                 reader.readVarintAsInt(),
                 reader.readSignedVarint(),
                 reader.readList(ByteReader::readVarintAsInt))
-            : null);
+            : null,
+        reader.readBoolean());
   }
 
   void write(ByteWriter writer) {
@@ -75,5 +82,6 @@ public record ReplicaReport(
           .writeSignedVarint(leadership.reachedRevision())
           .writeList(leadership.successorNodes(), (node, output) -> output.writeVarint(node));
     }
+    writer.writeBoolean(hasDiskShortage);
   }
 }
