@@ -4,7 +4,7 @@ Found by an independent tester (a model). `already_exists` became the error "was
 
 **Cause.** The directory stored the outcome of a filled patient, but not of a skipped one.
 
-**Fix.** It stores that outcome too. What remains, by reading: a second line of the same skipped patient in one import stores no outcome, so its repeat after the purge still reports the purge.
+**Fix.** It stores that outcome too. A first version missed the further lines of a skipped patient in one import.
 
 **Test.** `RepeatedCallTest.repeatedImportSkipsThePatientAgainAfterItsPurge`.
 

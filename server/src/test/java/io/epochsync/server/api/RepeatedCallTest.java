@@ -76,10 +76,9 @@ class RepeatedCallTest {
   void repeatedImportSkipsThePatientAgainAfterItsPurge(@TempDir Path directory) throws Exception {
     try (TestNode node = new TestNode(directory)) {
       node.createTeam("north", "nurse", "p1", "text");
-      Call skippedImport =
-          new Call(
-              "POST /v1/admin/import",
-              "{'patient':'p1','teams':['north'],'records':[{'record':'chart','fields':{'a':1}}]}");
+      String line =
+          "{'patient':'p1','teams':['north'],'records':[{'record':'chart','fields':{'a':1}}]}\n";
+      Call skippedImport = new Call("POST /v1/admin/import", line.repeat(3));
       String firstResult = sendCall(node, skippedImport);
       assertThat(firstResult).contains("already_exists");
 

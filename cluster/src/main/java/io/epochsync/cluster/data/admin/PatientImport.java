@@ -228,7 +228,14 @@ final class PatientImport {
         line.patient(),
         earlier.thenCombine(
             result, (first, second) -> first == ImportOutcome.EXISTING ? second : first));
-    return result;
+    // The next line does not wait for this commit.
+    return result.thenCompose(
+        outcome ->
+            outcome == ImportOutcome.EXISTING
+                    && earlier.join() == ImportOutcome.EXISTING
+                    && !line.records().isEmpty()
+                ? recordFill(part, line.patient(), outcome)
+                : completedFuture(outcome));
   }
 
   /** The mutation's key is derived from the call, so a repeat is a duplicate. */
