@@ -7,6 +7,9 @@ import ch.qos.logback.core.ConsoleAppender;
 import io.epochsync.server.Node;
 import io.epochsync.server.config.ConfigLoader;
 import java.io.IOException;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.ValueLayout;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Callable;
@@ -55,9 +58,27 @@ final class ServerCommand implements Callable<Integer> {
             .warn(
                 "the node has not closed within {} s, so the process exits",
                 CLOSE_TIMEOUT.toSeconds());
+        exitImmediately();
       }
     } catch (InterruptedException interruption) {
       Thread.currentThread().interrupt();
+    }
+  }
+
+  /**
+   * {@link Runtime#halt} runs native exit handlers, and RocksDB's waits for its blocked threads.
+   */
+  @SuppressWarnings("restricted")
+  private static void exitImmediately() {
+    Linker linker = Linker.nativeLinker();
+    try {
+      linker
+          .downcallHandle(
+              linker.defaultLookup().findOrThrow("_exit"),
+              FunctionDescriptor.ofVoid(ValueLayout.JAVA_INT))
+          .invokeExact(1);
+    } catch (Throwable failure) {
+      throw new IllegalStateException("the call of _exit failed", failure);
     }
   }
 
