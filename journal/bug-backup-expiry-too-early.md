@@ -11,7 +11,7 @@ An independent tester (a model) found it. It had three triggers, two of which th
 ## Fix
 
 1. A second thread reports. A node never returns a time in the past for a backup that is still reported.
-2. Each target has a random ID, which is part of its name in the reports. Its first report replaces that of 0.3.0, if they share a backup.
+2. Each target has a random ID, which is part of its name in the reports. Its first report replaces that of 0.3.0, and keeps the unexpired backups of that one.
 3. The command dates and deletes backups by the earlier of its clock and the cluster's. A backup that is dated after its successor is reported with that one's start too.
 
 ## Rejected

@@ -16,4 +16,4 @@ A target has an ID, under which it is reported.
 
 ## Cost
 
-One file in each target. A report in such old copies of 0.3.0 has no ID, and the operator must still clear it.
+One file in each target. That left [reports of 0.3.0](bug-restored-report-of-old-release.md) and [moved targets](bug-moved-backups-never-expire.md).

@@ -1714,7 +1714,7 @@ components:
         archivedThrough: {type: string, format: date-time}
         backups:
           type: array
-          description: An empty list removes the target.
+          description: An empty list removes the target. Any other keeps the earlier backups that expire in over a minute.
           items:
             type: object
             required: [startedAt, expiresAt]

@@ -289,7 +289,10 @@ public final class BackupRunner {
     return !areNeeded;
   }
 
-  private synchronized void deleteExpiredBackups(String newestComplete, long nowMillis) {
+  private synchronized void deleteExpiredBackups(String newestComplete, long nowMillis)
+      throws IOException {
+    // The cluster keeps a deleted backup until its last reported expiry.
+    reportBackups();
     for (BackupState state : List.copyOf(backups.headMap(newestComplete).values())) {
       if (state.expiresMillis() <= nowMillis) {
         backups.remove(state.id());

@@ -6,7 +6,9 @@ import io.epochsync.core.model.RecordCodec;
 import io.epochsync.core.store.ChangeTracker;
 import io.epochsync.core.store.Store;
 import io.epochsync.core.store.Table;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
@@ -39,8 +41,8 @@ public final class BackupCatalog {
    *     complete, it is the start of the first one.
    */
   public record Report(String target, long archivedMillis, List<Backup> backups) {
-    private static Report createEmpty(String target) {
-      return new Report(target, 0, List.of());
+    private Report withBackups(List<Backup> backups) {
+      return new Report(target, archivedMillis, backups);
     }
   }
 
@@ -64,27 +66,42 @@ public final class BackupCatalog {
   }
 
   /**
-   * Returns the reports that apply {@code report}. One without backups removes every target at its
-   * location. Any other also removes the report that release 0.3.0 made of its backups, which has
-   * no target ID.
+   * Returns the reports that apply {@code report} at {@code timeMillis}. One without backups
+   * removes every target at its location. Any other replaces the earlier reports of its target. It
+   * keeps their unexpired backups, because a copy of the target on another machine can have them.
    */
-  public List<Report> resolveTargets(Report report) {
+  public List<Report> resolveTargets(Report report, long timeMillis) {
+    String location = report.target.split(String.valueOf(ID_SEPARATOR), 2)[0];
+    Collection<Report> siblings =
+        reportsByTarget.subMap(location, location + (char) (ID_SEPARATOR + 1)).values();
     if (report.backups.isEmpty()) {
-      return reportsByTarget
-          .subMap(report.target, report.target + (char) (ID_SEPARATOR + 1))
-          .keySet()
-          .stream()
-          .map(Report::createEmpty)
-          .toList();
+      return siblings.stream().map(sibling -> sibling.withBackups(List.of())).toList();
     }
-    int separatorIndex = report.target.indexOf(ID_SEPARATOR);
-    Report unnamed =
-        separatorIndex < 0 ? null : reportsByTarget.get(report.target.substring(0, separatorIndex));
     Set<Long> startTimes = report.backups.stream().map(Backup::startedMillis).collect(toSet());
-    return unnamed != null
-            && unnamed.backups.stream().map(Backup::startedMillis).anyMatch(startTimes::contains)
-        ? List.of(report, Report.createEmpty(unnamed.target))
-        : List.of(report);
+    Map<String, Report> resolved = new TreeMap<>(Map.of(report.target, report));
+    for (Report sibling : siblings) {
+      if (isReplaced(sibling, report.target, startTimes)) {
+        Report base = resolved.getOrDefault(sibling.target, sibling.withBackups(List.of()));
+        Stream<Backup> unexpired =
+            sibling.backups.stream()
+                .filter(backup -> !startTimes.contains(backup.startedMillis))
+                .filter(backup -> backup.expiresMillis > timeMillis + MAX_CLOCK_SKEW_MILLIS);
+        resolved.put(
+            sibling.target,
+            base.withBackups(Stream.concat(base.backups.stream(), unexpired).toList()));
+      }
+    }
+    return List.copyOf(resolved.values());
+  }
+
+  /**
+   * Returns whether {@code report} can be an earlier one of {@code target}. Release 0.3.0 reported
+   * no target ID, and backups can be moved without theirs.
+   */
+  private static boolean isReplaced(Report report, String target, Set<Long> startTimes) {
+    return report.target.equals(target)
+        || report.target.indexOf(ID_SEPARATOR) < 0
+        || report.backups.stream().map(Backup::startedMillis).anyMatch(startTimes::contains);
   }
 
   /**

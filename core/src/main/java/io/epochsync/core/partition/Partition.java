@@ -474,7 +474,7 @@ public final class Partition {
         for (BackupCatalog.Report report :
             featureLevel < FeatureLevel.ATOMIC_CALLS
                 ? List.of(backup.report())
-                : backups.resolveTargets(backup.report())) {
+                : backups.resolveTargets(backup.report(), timeMillis)) {
           if (backups.putReport(report)) {
             exportLog.append(new ExportEvent.BackupReport(report));
           }

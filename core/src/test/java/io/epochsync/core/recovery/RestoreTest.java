@@ -41,6 +41,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Restores an export into a cluster whose teams are on other partitions. */
@@ -391,9 +392,9 @@ final class RestoreTest {
   void keepsTheReportsOfTwoTargetsWithOnePathApart() {
     BackupCatalog catalog = cluster.getLeader(BackupCatalog.PARTITION).getPartition().getBackups();
     String first = BackupCatalog.formatTarget("backups", "first");
-    reportBackups("backups", new BackupCatalog.Backup(1, 900));
+    reportBackups("backups", new BackupCatalog.Backup(1, Long.MAX_VALUE));
     reportBackups(BackupCatalog.formatTarget("backups", "second"), new BackupCatalog.Backup(2, 70));
-    assertThat(catalog.findLastExpiry(2)).isEqualTo(900);
+    assertThat(catalog.findLastExpiry(2)).isEqualTo(Long.MAX_VALUE);
 
     reportBackups(first, new BackupCatalog.Backup(1, 800));
     assertThat(catalog.findLastExpiry(2)).as("after the upgrade of the first").isEqualTo(800);
@@ -403,6 +404,21 @@ final class RestoreTest {
 
     reportBackups("backups");
     assertThat(catalog.findLastExpiry(2)).isNull();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"backups, 3", "backups:old, 1", "backups:new, 3"})
+  void keepsOnlyTheUnexpiredBackupsOfAReplacedReport(String oldTarget, long startedMillis) {
+    BackupCatalog catalog = cluster.getLeader(BackupCatalog.PARTITION).getPartition().getBackups();
+    String target = BackupCatalog.formatTarget("backups", "new");
+    BackupCatalog.Backup unexpired = new BackupCatalog.Backup(2, Long.MAX_VALUE);
+    BackupCatalog.Backup current = new BackupCatalog.Backup(startedMillis, 50);
+    reportBackups(oldTarget.replace(':', '\0'), new BackupCatalog.Backup(1, 900), unexpired);
+
+    reportBackups(target, current);
+
+    assertThat(catalog.streamReportsAfter("").flatMap(report -> report.backups().stream()))
+        .containsExactlyInAnyOrder(current, unexpired);
   }
 
   @Test
