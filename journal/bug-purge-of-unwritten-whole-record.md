@@ -8,4 +8,4 @@ release with a version from before the purge.
   version. Pushes, reviews and releases use it.
 - **Test.** `ReleaseTest.purgeOfAWholeRecordWithoutAnOperationIsAChange`.
 - **Cost.** The version of a purge is not stored. A write that names a purged record in `wholeRecords` is thus held after any unseen change
-  of its patient, even if its author has seen the purge. Speed was not measured.
+  of its patient, even if its author has seen the purge. Speed was not measured. [A later fix](bug-own-write-after-purge.md) narrows that.

@@ -13,13 +13,16 @@ import io.epochsync.protocol.MutationResult;
 import io.epochsync.protocol.Operations;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -39,6 +42,9 @@ public record ReleasePlan(
     List<Step> steps, Set<String> records, Operations current, Operations result) {
   /** The objects that a plan has for one record ID of a write, in units of its input. */
   private static final long RECORD_OVERHEAD_BYTES = 192;
+
+  /** From the step that exceeds this count, conflicts and overwrites name only their records. */
+  private static final int MAX_FIELD_CONFLICTS = 50_000;
 
   /**
    * The release of one write, after the earlier steps.
@@ -140,7 +146,7 @@ public record ReleasePlan(
     Basis basis = held.basis();
     return Stream.concat(
             held.operations().listRecords().stream(),
-            basis == null ? Stream.empty() : basis.listUnwrittenRecords().stream())
+            basis == null ? Stream.empty() : basis.listUnwrittenRecords(held.operations()).stream())
         .toList();
   }
 
@@ -151,6 +157,7 @@ public record ReleasePlan(
     private final Hashes hashes;
     private final Map<String, Long> plannedVersions = new HashMap<>();
     private final Set<String> copiedKeys = new HashSet<>();
+    private long conflictCount;
 
     Planner(PatientImage image, RecordDraft draft, Hashes hashes) {
       this.image = image;
@@ -184,21 +191,24 @@ public record ReleasePlan(
                       ? SeenVersions.NO_AUTHOR
                       : authorHash);
       SeenVersions seen = createSeen.apply(basis.policies());
+      List<String> unwrittenRecords = basis.listUnwrittenRecords(held.operations());
       List<ConflictFinder.Finding> conflicts =
-          Stream.of(
-                  held.operations(),
-                  ConflictFinder.createEmptyUpdates(basis.listUnwrittenRecords()))
+          Stream.of(held.operations(), ConflictFinder.createEmptyUpdates(unwrittenRecords))
               .flatMap(checked -> draft.findConflicts(checked, seen).stream())
               .collect(Collectors.toCollection(ArrayList::new));
-      for (String record : basis.listUnwrittenRecords()) {
-        if (image.mayBePurgedAfter(record, seen.getLowestVersion())) {
-          conflicts.add(new ConflictFinder.Finding(new MutationResult.Conflict(record, null), 0));
-        }
+      for (String record :
+          image.listPossibleUnseenPurges(unwrittenRecords, seen.getLowestVersion())) {
+        conflicts.add(new ConflictFinder.Finding(new MutationResult.Conflict(record, null), 0));
       }
       List<MutationResult.Conflict> overwrites =
           basis.policies().overwriteFields().isEmpty()
               ? List.of()
               : listOverwrites(held, createSeen.apply(Basis.Policies.NONE), conflicts);
+      conflictCount += conflicts.size() + overwrites.size();
+      if (conflictCount > MAX_FIELD_CONFLICTS) {
+        conflicts = mergeFindingsByRecord(conflicts);
+        overwrites = overwrites.stream().map(Planner::omitField).distinct().toList();
+      }
       Operations operations =
           draft.applyOperations(held.operations(), authorHash, Math.max(1, write.heldAtMillis()));
       plannedVersions.put(write.key(), draft.getVersion());
@@ -206,6 +216,30 @@ public record ReleasePlan(
         copiedKeys.add(write.key());
       }
       return new Step(held, operations, dependsOn, missing, isCopy, conflicts, overwrites);
+    }
+
+    /**
+     * Returns one finding for each record. It has the version of the last stored change, if there
+     * is one, because a release can always overwrite its own earlier writes.
+     */
+    private List<ConflictFinder.Finding> mergeFindingsByRecord(
+        List<ConflictFinder.Finding> findings) {
+      BinaryOperator<ConflictFinder.Finding> selectFinding =
+          BinaryOperator.maxBy(
+              Comparator.comparing(
+                      (ConflictFinder.Finding finding) -> finding.version() <= image.getVersion())
+                  .thenComparingLong(ConflictFinder.Finding::version));
+      Map<MutationResult.Conflict, ConflictFinder.Finding> merged = new LinkedHashMap<>();
+      for (ConflictFinder.Finding finding : findings) {
+        MutationResult.Conflict conflict = omitField(finding.conflict());
+        merged.merge(
+            conflict, new ConflictFinder.Finding(conflict, finding.version()), selectFinding);
+      }
+      return List.copyOf(merged.values());
+    }
+
+    private static MutationResult.Conflict omitField(MutationResult.Conflict conflict) {
+      return new MutationResult.Conflict(conflict.record(), null);
     }
 
     private List<MutationResult.Conflict> listOverwrites(

@@ -319,12 +319,17 @@ public final class ReviewDecider {
       }
     }
     Long reviewedVersion = review.reviewedVersion();
-    for (String record : ReleasePlan.listRecords(step.held())) {
-      if (reviewedVersion != null
-          && reportedRecords.add(record)
+    if (reviewedVersion == null) {
+      return conflicts;
+    }
+    List<String> records = ReleasePlan.listRecords(step.held());
+    Set<String> purgedRecords =
+        Set.copyOf(image.listPossibleUnseenPurges(records, reviewedVersion));
+    for (String record : records) {
+      if (reportedRecords.add(record)
           && (image.getRecord(record).getHistory().getRecordVersion(SeenVersions.NO_AUTHOR)
                   > reviewedVersion
-              || image.mayBePurgedAfter(record, reviewedVersion))) {
+              || purgedRecords.contains(record))) {
         conflicts.add(new Conflict(record, null));
       }
     }

@@ -26,7 +26,6 @@ import io.epochsync.protocol.Operation;
 import io.epochsync.protocol.OperationScanner;
 import io.epochsync.protocol.Operations;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -102,7 +101,8 @@ public final class WriteRules {
             mutation.after() != null,
             hasLostBase(view, mutation),
             Basis.Policies.of(mutation.policies(), hashes));
-    List<String> unwrittenRecords = listUnwrittenRecords(mutation);
+    List<String> wholeRecords = mutation.policies().wholeRecords();
+    Basis heldBasis = wholeRecords.isEmpty() ? basis : basis.addWholeRecords(wholeRecords);
     Reason reason;
     if (view.mayHaveExpired(hashed.keyMillis(), writer.authorHash())) {
       reason = Reason.KEY_EXPIRED;
@@ -129,14 +129,13 @@ public final class WriteRules {
               hashes,
               image -> findConflicts(image, mutation.operations(), seen));
       reason = check.findHoldReason(mutation);
-      if (reason == null && hasUnseenChange(view, mutation, unwrittenRecords, seen)) {
+      if (reason == null && hasUnseenChange(view, mutation, heldBasis, seen)) {
         reason = Reason.CONFLICT;
       }
       if (reason == null) {
         return applyWithinLimits(view, operations, check);
       }
     }
-    Basis heldBasis = basis.addUnwrittenRecords(unwrittenRecords);
     return holdWithinLimits(view, operations.getByteCount(), reason, heldBasis);
   }
 
@@ -178,18 +177,9 @@ public final class WriteRules {
     return finder;
   }
 
-  /** Returns the whole records of {@code mutation} that none of its operations names. */
-  private static List<String> listUnwrittenRecords(Mutation mutation) {
-    List<String> wholeRecords = mutation.policies().wholeRecords();
-    if (wholeRecords.isEmpty()) {
-      return List.of();
-    }
-    Set<String> namedRecords = new HashSet<>(mutation.operations().listRecords());
-    return wholeRecords.stream().filter(namedRecords::add).toList();
-  }
-
   private boolean hasUnseenChange(
-      WriteView view, Mutation mutation, List<String> unwrittenRecords, SeenVersions seen) {
+      WriteView view, Mutation mutation, Basis basis, SeenVersions seen) {
+    List<String> unwrittenRecords = basis.listUnwrittenRecords(mutation.operations());
     if (unwrittenRecords.isEmpty()
         || !mutation.holdOnConflict()
         || mutation.baseVersion() == Mutation.NO_BASE_VERSION) {
@@ -197,8 +187,7 @@ public final class WriteRules {
     }
     PatientImage image = view.getImage();
     image.loadRecords(unwrittenRecords);
-    return unwrittenRecords.stream()
-            .anyMatch(record -> image.mayBePurgedAfter(record, seen.getLowestVersion()))
+    return !image.listPossibleUnseenPurges(unwrittenRecords, seen.getLowestVersion()).isEmpty()
         || findConflicts(image, ConflictFinder.createEmptyUpdates(unwrittenRecords), seen)
             .hasFindings();
   }

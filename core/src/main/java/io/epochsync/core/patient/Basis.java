@@ -4,8 +4,11 @@ import io.epochsync.core.model.Hashes;
 import io.epochsync.core.model.RecordCodec;
 import io.epochsync.protocol.ConflictPolicies;
 import io.epochsync.protocol.Dependency;
+import io.epochsync.protocol.Operations;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -29,7 +32,7 @@ public record Basis(List<Source> sources, boolean isStated, boolean isLost, Poli
   public record Source(String key, long version, List<Long> suppliedHashes) {
     public static final long NOT_APPLIED = 0;
 
-    /** Marks an element that is no write. Its {@code key} is the ID of an unwritten record. */
+    /** Marks an element that is no write. Its {@code key} is the ID of a whole record. */
     private static final long UNWRITTEN_RECORD = -1;
 
     public static Source of(Dependency dependency, long version, Hashes hashes) {
@@ -53,8 +56,8 @@ public record Basis(List<Source> sources, boolean isStated, boolean isLost, Poli
     }
   }
 
-  /** Returns this basis with {@code records}, which conflict as a whole but have no operation. */
-  public Basis addUnwrittenRecords(List<String> records) {
+  /** Returns this basis with {@code records}, which conflict as a whole. */
+  public Basis addWholeRecords(List<String> records) {
     return new Basis(
         Stream.concat(
                 sources.stream(),
@@ -66,12 +69,21 @@ public record Basis(List<Source> sources, boolean isStated, boolean isLost, Poli
         policies);
   }
 
-  /** Returns the records of {@link #addUnwrittenRecords}. */
-  public List<String> listUnwrittenRecords() {
-    return sources.stream()
-        .filter(source -> source.version == Source.UNWRITTEN_RECORD)
-        .map(Source::key)
-        .toList();
+  /**
+   * Returns the records of {@link #addWholeRecords} that none of {@code operations} names. Those
+   * include the records whose operations a purge has removed.
+   */
+  public List<String> listUnwrittenRecords(Operations operations) {
+    List<String> wholeRecords =
+        sources.stream()
+            .filter(source -> source.version == Source.UNWRITTEN_RECORD)
+            .map(Source::key)
+            .toList();
+    if (wholeRecords.isEmpty()) {
+      return List.of();
+    }
+    Set<String> namedRecords = new HashSet<>(operations.listRecords());
+    return wholeRecords.stream().filter(namedRecords::add).toList();
   }
 
   /** Returns the {@code sources} that are writes. */

@@ -153,9 +153,30 @@ public final class PatientImage {
     return findRecord(record, false).status;
   }
 
-  /** A purge leaves no version in {@code record}, so any version can be that of its purge. */
-  public boolean mayBePurgedAfter(String record, long seenVersion) {
-    return seenVersion < version && getStatus(record) == RecordStatus.PURGED;
+  /**
+   * Returns those {@code recordIds} whose purge may have a version above {@code seenVersion}. A
+   * purge leaves no version in its record, so it can have any version that no known write has.
+   */
+  public List<String> listPossibleUnseenPurges(List<String> recordIds, long seenVersion) {
+    if (seenVersion >= version) {
+      return List.of();
+    }
+    List<String> purgedRecords =
+        recordIds.stream().filter(record -> getStatus(record) == RecordStatus.PURGED).toList();
+    return purgedRecords.isEmpty() || countKnownWritesAfter(seenVersion) == version - seenVersion
+        ? List.of()
+        : purgedRecords;
+  }
+
+  /** Counts the versions above {@code seenVersion} of the applied keys that are not archived. */
+  private long countKnownWritesAfter(long seenVersion) {
+    KeyTable keys = ledger.getKeyTable();
+    return Stream.concat(keys.getAppliedOutcomes().stream(), keys.getHeldOutcomes().stream())
+        .filter(outcome -> outcome.refusal() == null)
+        .mapToLong(KeyOutcome::version)
+        .filter(writeVersion -> writeVersion > seenVersion && writeVersion <= version)
+        .distinct()
+        .count();
   }
 
   /** Returns a {@code CREATE} operation for each live record among {@code recordIds}. */

@@ -9,6 +9,7 @@ import io.epochsync.core.command.Command;
 import io.epochsync.core.command.Command.Review.Action;
 import io.epochsync.core.command.CommandResult;
 import io.epochsync.core.command.WriteOutcome;
+import io.epochsync.core.patient.ConflictFinder;
 import io.epochsync.core.patient.PatientImage;
 import io.epochsync.core.testing.TestCluster;
 import io.epochsync.core.testing.TestReplica;
@@ -148,9 +149,32 @@ final class LargeReviewTest {
     assertThat(refusal.conflicts()).hasSize(1000);
   }
 
+  @Test
+  void planNamesOnlyTheRecordsOfConflictsBeyondItsLimit() {
+    List<String> keys = IntStream.range(0, 12).mapToObj(index -> "k" + index).toList();
+    for (String key : keys) {
+      cluster.writeRecords(NORTH, "p1", createWideOperation(key, "1"));
+      pushMutations(
+          List.of(
+              PatientFixture.createDependent(key, 0, List.of(), createWideOperation(key, "2"))));
+    }
+
+    List<ReleasePlan.Step> steps =
+        ReleasePlan.create(getImage(), keys, leader.getPartition().getHashes()).steps();
+
+    assertThat(steps.subList(0, 10)).allMatch(step -> step.conflicts().size() == 5000);
+    assertThat(steps.getLast().conflicts().size()).isOne();
+    assertThat(steps.getLast().conflicts())
+        .containsExactly(new ConflictFinder.Finding(new MutationResult.Conflict("k11", null), 12));
+  }
+
   private static Operation createWideOperation(String value) {
+    return createWideOperation(LONG_ID, value);
+  }
+
+  private static Operation createWideOperation(String record, String value) {
     return Operation.create(
-        LONG_ID,
+        record,
         IntStream.range(1000, 6000)
             .mapToObj(index -> Field.of("f" + index, value))
             .toArray(Field[]::new));

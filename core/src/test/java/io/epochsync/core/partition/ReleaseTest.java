@@ -215,6 +215,41 @@ final class ReleaseTest extends PatientFixture {
   }
 
   @Test
+  void purgeOfAWholeRecordWithAnOperationIsAChange() {
+    Function<String, Mutation> createDose =
+        key ->
+            createDependent(key, 1, List.of(), Operation.create(key), updateChart("dose", 7))
+                .withPolicies(new ConflictPolicies(List.of(), List.of("chart")));
+    long epoch = cluster.getTeam(home).findCopy("p1").getAssignment().epoch();
+    cluster.pushMutation(
+        home, NURSE, new Authority.Denied(Reason.ACCESS_REVOKED, epoch), createDose.apply("a"));
+    cluster.purgePatient("p1", "chart");
+    var refusal = new WriteOutcome.Conflicting(2, List.of(new Conflict("chart", null)));
+
+    assertThat(writeMutation(NURSE, createDose.apply("b")).reason())
+        .isEqualTo(Reason.RECORD_PURGED);
+    assertThat(releaseWrites(null, "a")).containsExactly(refusal);
+    assertThat(releaseWrites(null, "b")).containsExactly(refusal);
+    assertThat(releaseWrites(2L, "a")).containsExactly(createReleased(3));
+  }
+
+  @Test
+  void writeAfterASeenPurgeIsNoChangeOfTheWholeRecord() {
+    ConflictPolicies policies = new ConflictPolicies(List.of(), List.of("chart"));
+    cluster.purgePatient("p1", "chart");
+
+    assertThat(
+            Stream.of(
+                    createDependent("a", 2, List.of(), Operation.create("a")),
+                    createDependent("b", 2, List.of(dependOn("a")), Operation.create("b")),
+                    createDependent("c", 2, List.of(dependOn("b")), Operation.create("c")),
+                    createDependent("d", 2, null, Operation.create("d")),
+                    createDependent("stale", 1, List.of(dependOn("d")), Operation.create("stale")))
+                .map(mutation -> writeMutation(NURSE, mutation.withPolicies(policies)).reason()))
+        .containsExactly(null, null, null, null, Reason.CONFLICT);
+  }
+
+  @Test
   void writeThatArrivedBeforeItsDependencyIsReleasedAfterIt() {
     writeAfter("b", 1, List.of(dependOn("a", "dose")), updateChart("dose", 500));
     holdOperations("a", updateChart("dose", 100));
