@@ -44,6 +44,8 @@ final class PatientReader {
     boolean hasExpired = context.offlineClock.hasExpired(lastSyncMillis);
     if (hasExpired) {
       context.unsavedRemovals.markUnverified(team);
+      // The caller can be in a transaction, so the team's row is written right after it.
+      context.startTimer(0, context.unsavedRemovals::trySaveUnverifiedTeams);
       context.notifyPatientsChanged(listStoredPatients(team));
     }
     return !hasExpired;

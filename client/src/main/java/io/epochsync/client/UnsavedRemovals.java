@@ -156,11 +156,10 @@ final class UnsavedRemovals {
       }
     }
     trySaveUnverifiedTeams();
-    updateMarker();
   }
 
   /** Replaces the marker, which hides every team after a restart, by a row for each team. */
-  private void trySaveUnverifiedTeams() {
+  void trySaveUnverifiedTeams() {
     unverifiedTeams.retainAll(store.listTeams());
     if (!unverifiedTeams.isEmpty()) {
       try {
@@ -170,6 +169,7 @@ final class UnsavedRemovals {
         // The marker stays set.
       }
     }
+    updateMarker();
   }
 
   private void resetTeam(String team) {

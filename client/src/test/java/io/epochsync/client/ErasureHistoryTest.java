@@ -21,6 +21,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.function.BooleanSupplier;
@@ -97,6 +98,61 @@ final class ErasureHistoryTest {
 
     assertThat(findText(List.of("purged"))).isEmpty();
     assertThat(client.context.storage.load().writes()).isEqualTo(expected);
+  }
+
+  @Test
+  void movesWritesWithoutGrowingDatabase() throws IOException {
+    storeWritesAndPurge();
+    long initialBytes = Files.size(directory.resolve("db"));
+
+    client.context.storage.completeErasure();
+
+    assertThat(Files.size(directory.resolve("db")) - initialBytes).isLessThan(32 << 10);
+  }
+
+  @Test
+  void splitsOversizedSegmentForRecordPurge() throws IOException {
+    Operation[] notes = new Operation[30];
+    Arrays.setAll(notes, index -> createNote("r" + index, 40_000));
+    client.applyPage("north", createPage("c", createState("p1", 1, notes)));
+    client.applyPage("north", createPage("c", createChange("p1", 2, createNote("small", 1))));
+    client.applyPage("north", createPage("c", createChange("p1", 3, createNote("kept", 1))));
+
+    client.applyPage(
+        "north",
+        createPage("c", new Event.RemoveRecord("p1", "r2"), new Event.RemoveRecord("p1", "small")));
+    Storage storage = client.context.storage;
+    storage.completeErasure();
+
+    assertThat(storage.readSegments(storage.load().copies().get(0).id()))
+        .extracting(segment -> segment.length)
+        .allMatch(byteCount -> byteCount < 1_500_000);
+    assertThat(findText(List.of("r1", "r2", "small", "kept"))).containsExactly("r1", "kept");
+    assertThat(client.reader.readPatient("p1").records()).hasSize(30);
+  }
+
+  @Test
+  void appliesSegmentsOfLargePatientInOrderAfterRewrite() {
+    Operation[] notes = {createNote("r0", 40_000), createNote("purged", 1)};
+    client.applyPage("north", createPage("c", createState("p1", 1, notes)));
+    for (int version = 2; version <= 14; version++) {
+      client.applyPage(
+          "north",
+          createPage(
+              "c",
+              createChange(
+                  "p1",
+                  version,
+                  createNote("r" + version, 200_000),
+                  createNote("latest", version),
+                  createNote(version == 13 ? "purged" : "kept", 1))));
+    }
+
+    client.applyPage("north", createPage("c", new Event.RemoveRecord("p1", "purged")));
+
+    assertThat(client.reader.readPatient("p1").records().keySet()).hasSize(16);
+    assertThat(client.reader.readPatient("p1").records().get("latest").get("note"))
+        .isEqualTo('"' + "<latest>".repeat(14) + '"');
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.epochsync.client;
 import static io.epochsync.client.Pages.createPage;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochsync.client.store.Storage;
 import io.epochsync.protocol.Operation;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -96,6 +97,18 @@ final class OfflineDurationTest extends ScriptedClientTest {
     transport.getOpen(PULL).respond(REMOVAL);
     scheduler.advance(0);
     assertThat(notifications).contains("changed [p1, p9]");
+  }
+
+  @Test
+  void storesExpiryOfTeamWithoutWaitingForPeriodicCheck() {
+    scheduler.shiftWallClock(8 * DAY_MILLIS);
+    assertThat(client.listTeams()).isEmpty();
+
+    scheduler.advance(0);
+
+    // The marker would hide every team after a kill.
+    assertThat(storage.hasMarker(Storage.Marker.UNSAVED_REMOVALS)).isFalse();
+    assertThat(storage.load().teams()).containsExactly(new Storage.TeamRow("north", "c1", 0));
   }
 
   private void admitPatient() {

@@ -133,11 +133,18 @@ final class FileEraser {
         break;
       }
     }
-    if (rowCount > 0) {
-      String source = " FROM " + OLD_WRITE_TABLE + " WHERE sequence <= ?";
-      long lastSequence = rows.get(rowCount - 1).getLong(1);
-      connection.update("INSERT INTO " + WRITE_TABLE + " SELECT *" + source, lastSequence);
-      connection.update("DELETE" + source, lastSequence);
+    List<byte[]> encodedWrites = new ArrayList<>(rowCount);
+    // Deleting first lets the inserts reuse the pages. A step that grew the database could commit
+    // to the log, and then lack the space for its checkpoint.
+    for (Row row : rows.subList(0, rowCount)) {
+      encodedWrites.add(connection.readBlob(OLD_WRITE_TABLE, "data", row.getLong(1)));
+      connection.update("DELETE FROM " + OLD_WRITE_TABLE + " WHERE sequence = ?", row.getLong(1));
+    }
+    for (int index = 0; index < rowCount; index++) {
+      connection.update(
+          "INSERT INTO " + WRITE_TABLE + " VALUES (?, ?)",
+          rows.get(index).getLong(1),
+          encodedWrites.get(index));
     }
     if (rowCount == rows.size()) {
       connection.execute("DROP TABLE " + OLD_WRITE_TABLE);

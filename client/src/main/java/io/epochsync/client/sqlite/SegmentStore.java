@@ -13,8 +13,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 final class SegmentStore {
   /** Bounds the memory of a rewrite. */
   private static final int REWRITE_BATCH_PACK_COUNT = 512;
+
+  /** Bounds the memory of a read. The segments beyond it are read twice. */
+  private static final int MAX_RETAINED_BYTES = 8 << 20;
 
   /** A pack to rewrite without the segments of {@code deletedCopyIds}. */
   private record ObsoletePack(Pack pack, Set<Long> deletedCopyIds) {}
@@ -51,14 +55,29 @@ final class SegmentStore {
     addSegment(new Segment(copyId, nextSequence++, data));
   }
 
-  List<byte[]> readSegments(long copyId) {
-    List<Segment> segments = new ArrayList<>();
+  /** Visits the segments in order of sequence, which only the content of their packs has. */
+  void visitSegments(long copyId, Consumer<byte[]> visitor) {
+    TreeMap<Long, Supplier<byte[]>> readersBySequence = new TreeMap<>();
+    long byteCount = 0;
     for (Pack pack : packsByCopy.getOrDefault(copyId, Collections.emptyList())) {
-      segments.addAll(table.readSegments(pack, id -> id == copyId));
+      List<Segment> segments = table.readSegments(pack, id -> id == copyId);
+      for (int index = 0; index < segments.size(); index++) {
+        Segment segment = segments.get(index);
+        int segmentIndex = index;
+        readersBySequence.put(
+            segment.sequence(),
+            byteCount < MAX_RETAINED_BYTES
+                ? segment::data
+                : () -> table.readSegments(pack, id -> id == copyId).get(segmentIndex).data());
+        byteCount += segment.data().length;
+      }
     }
-    unwrittenSegments.stream().filter(segment -> segment.copyId() == copyId).forEach(segments::add);
-    segments.sort(Comparator.comparingLong(Segment::sequence));
-    return segments.stream().map(Segment::data).collect(Collectors.toList());
+    unwrittenSegments.stream()
+        .filter(segment -> segment.copyId() == copyId)
+        .forEach(segment -> readersBySequence.put(segment.sequence(), segment::data));
+    while (!readersBySequence.isEmpty()) {
+      visitor.accept(readersBySequence.pollFirstEntry().getValue().get());
+    }
   }
 
   void deleteSegments(long copyId) {

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -223,7 +224,14 @@ public final class SqliteStorage implements Storage {
 
   @Override
   public List<byte[]> readSegments(long copyId) {
-    return getSegments().readSegments(copyId);
+    List<byte[]> result = new ArrayList<>();
+    visitSegments(copyId, result::add);
+    return result;
+  }
+
+  @Override
+  public void visitSegments(long copyId, Consumer<byte[]> visitor) {
+    getSegments().visitSegments(copyId, visitor);
   }
 
   @Override

@@ -5,10 +5,8 @@ import io.epochsync.protocol.ByteReader;
 import io.epochsync.protocol.ByteWriter;
 import io.epochsync.protocol.Operation;
 import io.epochsync.protocol.Operations;
-import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.Objects;
-import java.util.Queue;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +29,12 @@ public final class PatientCopy {
 
   /** A compaction starts a new segment at this size, so it never encodes a whole large patient. */
   private static final int COMPACTED_SEGMENT_BYTES = 1 << 20;
+
+  /**
+   * Filtering a segment takes several times its size in memory, so a record purge compacts a copy
+   * with a larger one. Release 0.3.0 compacted a whole patient into one segment.
+   */
+  private static final int MAX_FILTERED_SEGMENT_BYTES = 4 << 20;
 
   final long id;
   final String team;
@@ -119,11 +123,7 @@ public final class PatientCopy {
 
   RecordSet readRecords(Storage storage) {
     RecordSet records = new RecordSet();
-    // Each segment can be collected as soon as it is applied.
-    Queue<byte[]> segments = new ArrayDeque<>(storage.readSegments(id));
-    while (!segments.isEmpty()) {
-      applySegment(new ByteReader(segments.remove()), records);
-    }
+    storage.visitSegments(id, segment -> applySegment(new ByteReader(segment), records));
     if (unwrittenSegment != null) {
       applySegment(
           new ByteReader(unwrittenSegment.getArray(), 0, unwrittenSegment.size()), records);
@@ -154,6 +154,12 @@ public final class PatientCopy {
     return segment.length;
   }
 
+  /** Excludes the purged records from {@code segment}, or requests a compaction that does. */
+  private byte[] filterStoredSegment(byte[] segment) {
+    mustCompact |= segment.length > MAX_FILTERED_SEGMENT_BYTES;
+    return mustCompact ? segment : excludePurgedRecords(segment);
+  }
+
   private byte[] excludePurgedRecords(byte[] segment) {
     if (purgedRecords.isEmpty()) {
       return segment;
@@ -167,10 +173,12 @@ public final class PatientCopy {
 
   /** Writes the row and the operations that were appended in this transaction. */
   void flush(Storage storage) {
-    if (mustCompact || exceedsBase(MAX_DELTA_RATIO)) {
+    mustCompact |= exceedsBase(MAX_DELTA_RATIO);
+    if (!mustCompact && !purgedRecords.isEmpty()) {
+      storage.rewriteSegments(id, this::filterStoredSegment);
+    }
+    if (mustCompact) {
       compactSegments(storage);
-    } else if (!purgedRecords.isEmpty()) {
-      storage.rewriteSegments(id, this::excludePurgedRecords);
     }
     if (unwrittenSegment != null) {
       int byteCount = writeSegment(storage);

@@ -2,6 +2,7 @@ package io.epochsync.client.store;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -136,6 +137,11 @@ public interface Storage extends AutoCloseable {
 
   /** Returns the copy's segments in the order in which they were appended. */
   List<byte[]> readSegments(long copyId);
+
+  /** As {@link #readSegments}, but need not hold all segments in memory at once. */
+  default void visitSegments(long copyId, Consumer<byte[]> visitor) {
+    readSegments(copyId).forEach(visitor);
+  }
 
   void deleteSegments(long copyId);
 
