@@ -35,9 +35,10 @@ final class OfflineClient implements AutoCloseable {
     return context.store.getWrites().listWrites();
   }
 
-  /** Closes the storage without completing a pending erasure. */
+  /** Stops the timers and closes the storage, without completing a pending erasure. */
   @Override
   public void close() {
+    context.isClosed = true;
     context.storage.close();
   }
 }
