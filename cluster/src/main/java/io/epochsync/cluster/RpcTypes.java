@@ -70,6 +70,7 @@ public final class RpcTypes {
   public static final int PREVIEW_IMPORT = 105;
   public static final int PREVIEW_PURGE_RESULT = 110;
   public static final int FIND_SUSPENSION = 111;
+  public static final int FIND_CALL_RESULT = 114;
 
   public static final int CONFIRM_POSITION = 107;
 

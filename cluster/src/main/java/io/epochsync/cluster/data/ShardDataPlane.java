@@ -109,6 +109,7 @@ final class ShardDataPlane implements DataPlane {
           FenceTracker.NOTIFY,
           Directories.READ_PATIENTS,
           Directories.READ_USER,
+          Directories.FIND_CALL_RESULT,
           HeldWriteListing.LIST,
           RestoreQueries.FIND_DIVERGENCES,
           RestoreQueries.FIND_RESTORED_VERSIONS,

@@ -238,12 +238,23 @@ final class PatientImport {
                 : completedFuture(outcome));
   }
 
-  /** The mutation's key is derived from the call, so a repeat is a duplicate. */
+  /** The repeat of a skipped line must not fill a patient whose records were purged since. */
   private CompletableFuture<ImportOutcome> fillPatient(
       AdminCall part, AdminService.ImportedPatient patient) {
     if (patient.records().isEmpty()) {
       return completedFuture(ImportOutcome.EXISTING);
     }
+    return directories
+        .hasStatus(
+            part.createPart(0), Target.ofPatient(patient.patient()), AccessOutcome.Status.UNCHANGED)
+        .thenCompose(
+            wasSkipped ->
+                wasSkipped ? completedFuture(ImportOutcome.EXISTING) : submitFill(part, patient));
+  }
+
+  /** The mutation's key is derived from the call, so a repeat is a duplicate. */
+  private CompletableFuture<ImportOutcome> submitFill(
+      AdminCall part, AdminService.ImportedPatient patient) {
     String key = "import-" + Long.toHexString(part.createId(hashes, loop));
     Mutation mutation = Mutation.of(key, patient.patient(), patient.records());
     return directories

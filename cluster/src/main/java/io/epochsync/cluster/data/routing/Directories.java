@@ -49,6 +49,13 @@ public final class Directories {
           Author.class,
           UserEntry.class,
           (state, author) -> state.getDirectory().getAccess(author));
+  public static final PartitionCall<CallQuery, CallAnswer> FIND_CALL_RESULT =
+      PartitionCall.createQuery(
+          RpcTypes.FIND_CALL_RESULT,
+          CallQuery.class,
+          CallAnswer.class,
+          (state, query) ->
+              new CallAnswer(state.getDirectory().findResult(query.target, query.id)));
 
   private static final long RETRY_DELAY_MILLIS = 20;
 
@@ -64,6 +71,10 @@ public final class Directories {
   record Lookup(String patient, @Nullable PatientEntry entry) {}
 
   record PatientAnswer(List<Lookup> lookups) {}
+
+  record CallQuery(Target target, long id) {}
+
+  record CallAnswer(@Nullable AccessResult result) {}
 
   public Directories(
       EventLoop loop,
@@ -222,12 +233,27 @@ public final class Directories {
         .thenApply(result -> result.outcome().status());
   }
 
+  /** Returns whether {@link #recordStatus} has stored {@code status} for {@code call}. */
+  public CompletableFuture<Boolean> hasStatus(
+      AdminCall call, Target target, AccessOutcome.Status status) {
+    if (call.key() == null) {
+      return CompletableFuture.completedFuture(false);
+    }
+    CallQuery query = new CallQuery(target, createRequestId(call, target));
+    return router
+        .callLeader(getPartition(target.id()), FIND_CALL_RESULT, query)
+        .thenApply(answer -> answer.result != null && answer.result.outcome().status() == status);
+  }
+
+  private long createRequestId(AdminCall call, Target target) {
+    return hashes.hashPair(
+        hashes.hashPair(call.createId(hashes, loop), call.fingerprint()),
+        hashes.hashText(target.id()));
+  }
+
   private CompletableFuture<AccessResult> submitCall(
       AdminCall call, Target target, AccessOperation operation) {
-    long id =
-        hashes.hashPair(
-            hashes.hashPair(call.createId(hashes, loop), call.fingerprint()),
-            hashes.hashText(target.id()));
+    long id = createRequestId(call, target);
     var command =
         new Command.SubmitCall(
             new Command.Submit(target, new AccessRequest(id, call.actor(), operation)),
