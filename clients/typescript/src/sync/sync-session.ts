@@ -27,6 +27,8 @@ export class SyncSession {
   private isTokenMissing = false;
   /** Whether the latest status call has lacked one. */
   private isStatusTokenMissing = false;
+  /** The token's version at the latest of those failures, which says nothing about a later token. */
+  private failedTokenVersion = 0;
 
   constructor(
     private readonly context: SyncContext,
@@ -72,7 +74,11 @@ export class SyncSession {
         this.isTokenMissing = false;
         this.isStatusTokenMissing = false;
       } catch (error) {
-        this.isTokenMissing ||= canDependOnToken(error);
+        if (canDependOnToken(error)) {
+          this.isTokenMissing = true;
+          this.failedTokenVersion = this.context.tokens.tokenVersion;
+          this.eraseTextIfTokenIsMissing();
+        }
         throw error;
       } finally {
         // The list names the leaders, but removals get through without it, even after a 401.
@@ -169,7 +175,10 @@ export class SyncSession {
       const { outcome, needsPull } = await check
         .requestNextBatch(attempt)
         .catch((error: unknown) => {
-          this.isStatusTokenMissing ||= isTokenMissing(error);
+          if (isTokenMissing(error)) {
+            this.isStatusTokenMissing = true;
+            this.failedTokenVersion = this.context.tokens.tokenVersion;
+          }
           this.eraseTextIfTokenIsMissing();
           throw error;
         });
@@ -181,7 +190,10 @@ export class SyncSession {
   }
 
   private eraseTextIfTokenIsMissing(): void {
-    if (this.isTokenMissing || this.isStatusTokenMissing) {
+    if (
+      (this.isTokenMissing || this.isStatusTokenMissing) &&
+      this.failedTokenVersion === this.context.tokens.tokenVersion
+    ) {
       this.runner.startTask('erase', undefined, async ({ database }) => {
         await database.transactOrDefer(({ writes }) => writes.eraseTextWithoutToken());
         return 'finished';

@@ -69,7 +69,10 @@ final class SyncEngine implements RequestLoop.Observer {
   /** Whether the latest request for the list of teams has lacked a valid token of the owner. */
   private boolean isTokenMissing;
 
-  /** Whether a status call has lacked one since the last {@link #advanceRequests}. */
+  /** The token's version at that failure, which says nothing about a later token. */
+  private long failedTokenVersion;
+
+  /** Whether a status call has lacked a valid token since the last {@link #advanceRequests}. */
   private boolean isStatusTokenMissing;
 
   SyncEngine(
@@ -201,8 +204,10 @@ final class SyncEngine implements RequestLoop.Observer {
     }
     hasDirectoryFailed |= source instanceof TeamDirectory;
     // The token of a failed push or pull can be renewed long before the next list of teams.
-    isTokenMissing |=
-        source instanceof TeamDirectory && (problem.isTokenMissing() || !problem.isTransient());
+    if (source instanceof TeamDirectory && (problem.isTokenMissing() || !problem.isTransient())) {
+      isTokenMissing = true;
+      failedTokenVersion = context.tokenSource.getTokenVersion();
+    }
     isStatusTokenMissing |= source instanceof StatusChecker && problem.isTokenMissing();
     for (Sync sync : syncs) {
       sync.lastProblem = problem;
@@ -254,7 +259,8 @@ final class SyncEngine implements RequestLoop.Observer {
       statusChecker.requestRound();
     }
     statusChecker.poll();
-    if (isTokenMissing || isStatusTokenMissing) {
+    if (isStatusTokenMissing
+        || (isTokenMissing && failedTokenVersion == context.tokenSource.getTokenVersion())) {
       isStatusTokenMissing = false;
       updateStorage(writeQueue::eraseTextWithoutToken);
     }

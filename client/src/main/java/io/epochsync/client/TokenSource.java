@@ -28,6 +28,7 @@ final class TokenSource {
   private long returnedCallNumber;
 
   private @Nullable String lastToken;
+  private long tokenVersion;
   private volatile @Nullable Problem lastProblem;
 
   TokenSource(SyncContext context) {
@@ -47,6 +48,11 @@ final class TokenSource {
   /** Returns why the latest request got no token, or null if the supplier has since given one. */
   @Nullable Problem getProblem() {
     return lastProblem;
+  }
+
+  /** Returns a number that increases whenever the supplier gives another token of the owner. */
+  long getTokenVersion() {
+    return tokenVersion;
   }
 
   private String awaitToken() {
@@ -104,10 +110,14 @@ final class TokenSource {
           throw new TimeoutException("a later call of tokenSupplier has returned first");
         }
         returnedCallNumber = callNumber;
+        boolean isTokenChanged = !token.equals(lastToken);
         // It stays null if the token is refused.
         lastToken = null;
         context.ownership.requireOwner(identity);
         lastToken = token;
+        if (isTokenChanged) {
+          tokenVersion++;
+        }
         lastProblem = null;
       }
       result.complete(token);

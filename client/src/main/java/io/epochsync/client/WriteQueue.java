@@ -20,6 +20,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -267,8 +268,10 @@ final class WriteQueue {
     return !listUnconfirmedWrites().isEmpty();
   }
 
-  /** Erases the text that awaits the confirmation of a loss, inside a page's transaction. */
+  /** Erases the text that awaits a copy or the confirmation of a loss, in a page's transaction. */
   void eraseTextOfRevokedDevice() {
+    // A team that was never pulled has no cursor, so it gets no removal of its own.
+    retainUndeliveredWrites(write -> true);
     listUnconfirmedWrites().forEach(this::eraseOperations);
   }
 
@@ -319,9 +322,13 @@ final class WriteQueue {
 
   /** Retains the applied writes to the patients that the removed {@code team} never delivered. */
   void recordTeamRemoval(String team) {
+    retainUndeliveredWrites(write -> team.equals(write.mutation().team()));
+  }
+
+  private void retainUndeliveredWrites(Predicate<LocalWrite> filter) {
     for (LocalWrite write : store.getWrites().listWrites()) {
       if (write.hasStatus(Status.APPLIED)
-          && team.equals(write.mutation().team())
+          && filter.test(write)
           && patientReader.isCopyMissing(write)) {
         replaceWrite(write, retainedWrites.markRetained(write));
       }
