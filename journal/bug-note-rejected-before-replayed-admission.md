@@ -6,6 +6,6 @@ Found by an independent tester (a model). An admission was acknowledged, the lin
 
 **Fix.** New writes keep `createPatient` until a page delivers or removes the patient, like the writes that are saved while the admission is queued.
 
-**Test.** `ReplayTest.writeAfterUndeliveredAdmissionCreatesThePatient`, and the fixture `offline-admission`, whose third write now expects `createPatient`.
+**Test.** `ReplayTest.writeAfterUndeliveredAdmissionCreatesThePatient`, and the fixtures `offline-admission` and `delivered-admission`, whose third write now expects `createPatient`.
 
 **Cost.** After such a restore, the note can get a lower version than the replayed admission. Speed was not measured.
