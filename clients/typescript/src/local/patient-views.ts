@@ -106,6 +106,8 @@ export class PatientViews {
     };
     const creation = newest ? undefined : shown.lastCreation;
     const status = creation?.result?.status;
+    // A form that was opened before the patient's first page has no history to detect a restore.
+    const precedesDelivery = newest !== undefined && givenForm?.showsAdmission === true;
     const mutation = {
       ...edit,
       key: this.device.createNextKey(nowMillis),
@@ -120,9 +122,11 @@ export class PatientViews {
       // is lost in a restore before a page has delivered the patient.
       createPatient:
         edit.createPatient ||
+        precedesDelivery ||
         (creation !== undefined &&
           (status === 'applied' ? createsUndeliveredPatient(creation) : status !== 'held')),
-      isCreationObsolete: !edit.createPatient && creation?.isCreationObsolete === true,
+      isCreationObsolete:
+        !edit.createPatient && (precedesDelivery || creation?.isCreationObsolete === true),
       isBaseFinal: givenForm ? this.saves.precedesReplay(givenForm) : !source,
     };
     checkMutationSize(mutation, this.saves.rules);

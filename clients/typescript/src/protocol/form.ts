@@ -37,6 +37,8 @@ export interface ViewVersion {
 /** A `ViewVersion` in the form that is used to build `after`. */
 export interface Form extends Omit<ViewVersion, 'shownWrites'> {
   readonly shownWrites: ReadonlyMap<string, RecordWrites>;
+  /** Whether the decoded view showed only own writes, without a copy of the patient. */
+  readonly showsAdmission?: boolean;
 }
 
 interface EncodedRecordWrites {
@@ -116,5 +118,7 @@ export function decodeViewVersion(
       );
     }
   }
-  return { ...version, shownWrites };
+  const showsAdmission =
+    !version.history && version.number === 0 && Object.keys(version.shownWrites).length > 0;
+  return { ...version, shownWrites, showsAdmission };
 }

@@ -53,6 +53,8 @@ final class MutationFactory {
       // If a restore loses the patient, the server holds the write only for a known team.
       team = base.history.team();
     }
+    // A form that was opened before the patient's first page has no history to detect a restore.
+    createsPatient |= overlay.copy != null && edit.baseVersion() != null && showsAdmission(base);
     List<Dependency> after = tracker.computeAfter(base, edit.operations());
     if (!tracker.knowsSavesSince(base)) {
       // The edit may build on a forgotten write. A key that is never pushed makes the server hold
@@ -101,6 +103,11 @@ final class MutationFactory {
   private boolean isEditOfNewPatient(Edit edit) {
     return patientReader.findNewestCopy(edit.patient()) == null
         && (edit.newPatientTeam() != null || !patientReader.listTeams(edit.patient()).isEmpty());
+  }
+
+  /** Returns whether {@code base} showed only own writes, without a copy of the patient. */
+  private static boolean showsAdmission(ViewVersion base) {
+    return base.history == null && base.getNumber() == 0 && !base.shownWritesByRecord.isEmpty();
   }
 
   private static void requireSizeWithinLimit(Mutation mutation) {

@@ -129,6 +129,20 @@ final class ReplayTest extends ScriptedClientTest {
     assertThat(client.listWrites().get(0).mutation().createPatient()).isTrue();
   }
 
+  @Test
+  void formOfAdmissionCreatesThePatientButDoesNotShowItAfterResync() {
+    applyUndeliveredAdmission();
+    ViewVersion form = client.getPatient("p2").orElseThrow().version();
+    startFollowing();
+    transport.getOpen(PULL).streamPage(createPage("c2", createState("p2", 1)));
+
+    client.write(Edit.of("p2", Operation.create("visit")).withBaseVersion(form));
+    assertThat(client.listWrites().get(0).mutation().createPatient()).isTrue();
+
+    transport.getOpen(PULL).streamPage(new Page(List.of(Pages.INITIAL_SYNC), "c3", true));
+    assertThat(client.getPatient("p2")).isEmpty();
+  }
+
   /** Leaves the client stopped, with an applied admission of p2 that no page has delivered. */
   private void applyUndeliveredAdmission() {
     startFollowing();
