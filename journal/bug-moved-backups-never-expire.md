@@ -1,19 +1,19 @@
-# `backupsExpireAt` never becomes null after backups move without `.target`
+# Open: `backupsExpireAt` never becomes null after backups move without `.target`
 
-An independent tester (a model) found it in the [second fix of T97](bug-backup-report-outlives-restore.md). No release has it.
+An independent tester (a model) found it in the [second fix of T97](bug-backup-report-outlives-restore.md), and another one found it for a move of some backups. No release has it.
 
 ## Cause
 
-The target got a new ID, and its report under the old ID stayed for good.
+The target gets a new ID, and its report under the old ID stays until the operator clears it.
 
-## Fix
+## Failed attempt
 
-A report also replaces one at its path with which it shares a backup.
+A report also replaced one at its path with which it shared a backup. That fixed the move of all backups, but [erased the report of a copy's original](bug-copy-erases-report-of-original.md), so it was undone.
+
+## Left to try
+
+An ID that a move cannot omit, such as one in each backup's directory. A copy must then still get another one.
 
 ## Test
 
-`RestoreTest.keepsOnlyTheUnexpiredBackupsOfAReplacedReport`
-
-## Cost
-
-None beyond that of the [rule for copies](bug-copied-target-replaces-report.md).
+The case `partly_moved_backups_never_expire`, which is expected to fail

@@ -151,7 +151,10 @@ export class UploadQueue {
     return admissionIndex <= 0
       ? mutations
       : mutations.map((mutation, index) =>
-          index < admissionIndex ? { ...mutation, team, createPatient: true } : mutation,
+          // With createPatient, base version 0 would mean that the author saw no copy.
+          index < admissionIndex && !(mutation.history && mutation.baseVersion === 0)
+            ? { ...mutation, team, createPatient: true }
+            : mutation,
         );
   }
 

@@ -45,6 +45,10 @@ final class PushPreparer {
           admissions
               .computeIfAbsent(write.mutation().patient(), this::findQueuedAdmission)
               .filter(admission -> admission.sequence() > write.sequence())
+              // With createPatient, base version 0 would mean that the author saw no copy.
+              .filter(
+                  admission ->
+                      write.mutation().history() == null || write.mutation().baseVersion() != 0)
               .map(admission -> write.withAdmission(admission.mutation()))
               .orElse(write)
               .toPushedMutation());

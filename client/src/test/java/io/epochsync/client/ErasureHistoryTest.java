@@ -112,7 +112,7 @@ final class ErasureHistoryTest {
 
   @Test
   void splitsOversizedSegmentForRecordPurge() throws IOException {
-    Operation[] notes = new Operation[30];
+    Operation[] notes = new Operation[70];
     Arrays.setAll(notes, index -> createNote("r" + index, 40_000));
     client.applyPage("north", createPage("c", createState("p1", 1, notes)));
     client.applyPage("north", createPage("c", createChange("p1", 2, createNote("small", 1))));
@@ -128,7 +128,22 @@ final class ErasureHistoryTest {
         .extracting(segment -> segment.length)
         .allMatch(byteCount -> byteCount < 1_500_000);
     assertThat(findText(List.of("r1", "r2", "small", "kept"))).containsExactly("r1", "kept");
-    assertThat(client.reader.readPatient("p1").records()).hasSize(30);
+    assertThat(client.reader.readPatient("p1").records()).hasSize(70);
+  }
+
+  @Test
+  void keepsSegmentOfLargestPageSizeForRecordPurge() {
+    Operation[] notes = new Operation[40];
+    Arrays.setAll(notes, index -> createNote("r" + index, 40_000));
+    client.applyPage("north", createPage("c", createState("p1", 1, notes)));
+    client.applyPage("north", createPage("c", createChange("p1", 2, createNote("small", 1))));
+
+    client.applyPage("north", createPage("c", new Event.RemoveRecord("p1", "small")));
+
+    Storage storage = client.context.storage;
+    assertThat(storage.readSegments(storage.load().copies().get(0).id()))
+        .extracting(segment -> segment.length)
+        .anyMatch(byteCount -> byteCount > 7_000_000);
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.epochsync.client.store;
 import io.epochsync.client.replica.RecordSet;
 import io.epochsync.protocol.ByteReader;
 import io.epochsync.protocol.ByteWriter;
+import io.epochsync.protocol.Limits;
 import io.epochsync.protocol.Operation;
 import io.epochsync.protocol.Operations;
 import java.util.HashSet;
@@ -32,9 +33,10 @@ public final class PatientCopy {
 
   /**
    * Filtering a segment takes several times its size in memory, so a record purge compacts a copy
-   * with a larger one. Release 0.3.0 compacted a whole patient into one segment.
+   * with a larger one than a page can have. Release 0.3.0 compacted a whole patient into one
+   * segment.
    */
-  private static final int MAX_FILTERED_SEGMENT_BYTES = 4 << 20;
+  private static final int MAX_FILTERED_SEGMENT_BYTES = Limits.MAX_PAGE_BYTES * 3 / 2;
 
   final long id;
   final String team;

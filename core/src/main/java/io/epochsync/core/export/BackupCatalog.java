@@ -80,7 +80,8 @@ public final class BackupCatalog {
     Set<Long> startTimes = report.backups.stream().map(Backup::startedMillis).collect(toSet());
     Map<String, Report> resolved = new TreeMap<>(Map.of(report.target, report));
     for (Report sibling : siblings) {
-      if (isReplaced(sibling, report.target, startTimes)) {
+      // Release 0.3.0 reported no target ID. Another ID can be that of a copy's original.
+      if (sibling.target.equals(report.target) || sibling.target.equals(location)) {
         Report base = resolved.getOrDefault(sibling.target, sibling.withBackups(List.of()));
         Stream<Backup> unexpired =
             sibling.backups.stream()
@@ -92,16 +93,6 @@ public final class BackupCatalog {
       }
     }
     return List.copyOf(resolved.values());
-  }
-
-  /**
-   * Returns whether {@code report} can be an earlier one of {@code target}. Release 0.3.0 reported
-   * no target ID, and backups can be moved without theirs.
-   */
-  private static boolean isReplaced(Report report, String target, Set<Long> startTimes) {
-    return report.target.equals(target)
-        || report.target.indexOf(ID_SEPARATOR) < 0
-        || report.backups.stream().map(Backup::startedMillis).anyMatch(startTimes::contains);
   }
 
   /**

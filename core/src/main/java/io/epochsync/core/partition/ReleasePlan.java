@@ -26,7 +26,6 @@ import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -193,9 +192,17 @@ public record ReleasePlan(
       SeenVersions seen = createSeen.apply(basis.policies());
       List<String> unwrittenRecords = basis.listUnwrittenRecords(held.operations());
       List<ConflictFinder.Finding> conflicts =
-          Stream.of(held.operations(), ConflictFinder.createEmptyUpdates(unwrittenRecords))
-              .flatMap(checked -> draft.findConflicts(checked, seen).stream())
-              .collect(Collectors.toCollection(ArrayList::new));
+          new ArrayList<>(draft.findConflicts(held.operations(), seen));
+      for (String record : unwrittenRecords) {
+        List<ConflictFinder.Finding> findings =
+            draft.findConflicts(ConflictFinder.createEmptyUpdates(List.of(record)), seen);
+        // Merging at once bounds the memory. The count then remains above the limit.
+        if (conflictCount + conflicts.size() + findings.size() > MAX_FIELD_CONFLICTS) {
+          conflictCount += findings.size();
+          findings = mergeFindingsByRecord(findings);
+        }
+        conflicts.addAll(findings);
+      }
       for (String record :
           image.listPossibleUnseenPurges(unwrittenRecords, seen.getLowestVersion())) {
         conflicts.add(new ConflictFinder.Finding(new MutationResult.Conflict(record, null), 0));

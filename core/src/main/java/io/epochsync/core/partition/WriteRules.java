@@ -188,8 +188,10 @@ public final class WriteRules {
     PatientImage image = view.getImage();
     image.loadRecords(unwrittenRecords);
     return !image.listPossibleUnseenPurges(unwrittenRecords, seen.getLowestVersion()).isEmpty()
-        || findConflicts(image, ConflictFinder.createEmptyUpdates(unwrittenRecords), seen)
-            .hasFindings();
+        // A finder keeps every finding, so each record gets its own.
+        || unwrittenRecords.stream()
+            .map(record -> ConflictFinder.createEmptyUpdates(List.of(record)))
+            .anyMatch(update -> findConflicts(image, update, seen).hasFindings());
   }
 
   /** Returns whether {@code mutation} depends on the held writes of its device to its records. */

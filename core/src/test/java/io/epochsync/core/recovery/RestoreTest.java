@@ -406,8 +406,21 @@ final class RestoreTest {
     assertThat(catalog.findLastExpiry(2)).isNull();
   }
 
+  @Test
+  void keepsTheReportOfATargetWhoseCopyHasDeletedTheirBackup() {
+    BackupCatalog catalog = cluster.getLeader(BackupCatalog.PARTITION).getPartition().getBackups();
+    String copy = BackupCatalog.formatTarget("backups", "copy");
+    BackupCatalog.Backup shared = new BackupCatalog.Backup(1, 900);
+    reportBackups(BackupCatalog.formatTarget("backups", "original"), shared);
+    reportBackups(copy, shared);
+
+    reportBackups(copy, new BackupCatalog.Backup(100_000, 200_000));
+
+    assertThat(catalog.findLastExpiry(2)).isEqualTo(900);
+  }
+
   @ParameterizedTest
-  @CsvSource({"backups, 3", "backups:old, 1", "backups:new, 3"})
+  @CsvSource({"backups, 3", "backups, 1", "backups:new, 3"})
   void keepsOnlyTheUnexpiredBackupsOfAReplacedReport(String oldTarget, long startedMillis) {
     BackupCatalog catalog = cluster.getLeader(BackupCatalog.PARTITION).getPartition().getBackups();
     String target = BackupCatalog.formatTarget("backups", "new");

@@ -10,7 +10,7 @@ import { MAX_LISTING_LIMIT, readListing } from './listing.js';
  * @typedef {{record: string, field?: string, version: number, user?: string, changedAt?: string}} Conflict
  * @typedef {Origin & {operations: Operation[], missingDependencies: string[],
  *   action: 'release' | 'copy', conflicts: Conflict[],
- *   overwrites: {record: string, field: string}[]}} GroupWrite
+ *   overwrites: {record: string, field?: string}[]}} GroupWrite
  * @typedef {{record: string, current: Fields | null, result: Fields | null}} RecordPreview
  * @typedef {HeldWrite & {operations: Operation[], version: number, history: string, group: GroupWrite[],
  *   records: RecordPreview[], discardedBy?: string, discardedAt?: string}} HeldReview

@@ -365,7 +365,7 @@ export function listRisks(review) {
       : [];
   });
   const overwritten = review.group.flatMap(({ overwrites }) =>
-    overwrites.map(({ record, field }) => `${field} of record ${record}`),
+    overwrites.map(({ record, field }) => `${field ?? 'fields'} of record ${record}`),
   );
   if (overwritten.length > 0) {
     risks.unshift(

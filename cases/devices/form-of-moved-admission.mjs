@@ -1,0 +1,70 @@
+// After an undeclared restore has lost an admission, a note is applied or held, also if its form was opened
+// before a page delivered the patient, and saved after a page had removed it.
+import { assertTrue, buildEdit, generateId, retryCheck, runScenarios } from '../harness/index.mjs';
+
+const KINDS = ['java', 'node'];
+const NOTE = 'Dressing changed.';
+const VARIANTS = {
+  'the form is opened before the first page': { opensFormBeforeSync: true, isMoved: true },
+  'control: the form is opened after the first page': { opensFormBeforeSync: false, isMoved: true },
+  'control: the patient is not moved': { opensFormBeforeSync: true, isMoved: false },
+};
+const fixtures = [];
+
+async function restoreCluster(cluster) {
+  const otherTeam = await cluster.createTeam();
+  const addFixture = async (name, kind) =>
+    fixtures.push({
+      ...(await cluster.createFixture(kind)),
+      ...VARIANTS[name],
+      name,
+      kind,
+      patient: generateId('patient'),
+    });
+  const admitPatient = async ({ device, patient, team, opensFormBeforeSync, isMoved }) => {
+    await device.write(
+      buildEdit(patient, 'create', 'chart', { dose: '5 mg' }, { newPatientTeam: team }),
+    );
+    if (opensFormBeforeSync) {
+      await device.openForm(patient);
+    }
+    await device.sync();
+    if (!opensFormBeforeSync) {
+      await device.openForm(patient);
+    }
+    if (isMoved) {
+      await cluster.callAdmin('PUT', `patients/${patient}/teams`, { teams: [otherTeam] });
+    }
+    await device.sync();
+    await device.write(buildEdit(patient, 'create', 'visit', { note: NOTE }, { savesForm: true }));
+  };
+  await Promise.all(
+    Object.keys(VARIANTS).flatMap((name) => KINDS.map((kind) => addFixture(name, kind))),
+  );
+  await cluster.restoreDisksAfter(() => Promise.all(fixtures.map(admitPatient)));
+}
+
+const createScenario = (name) => (cluster, kind) => {
+  const { device, patient } = fixtures.find(
+    (fixture) => fixture.name === name && fixture.kind === kind,
+  );
+  return retryCheck(async () => {
+    await device.sync();
+    const stored = JSON.stringify({
+      chart: (await cluster.sendRequest('GET', `admin/patients/${patient}`)).body,
+      held: await cluster.listHeldWrites(patient),
+    });
+    assertTrue(
+      stored.includes(NOTE),
+      `the server lacks the note; the tablet lists ${await device.listWrites()}`,
+    );
+  }, 6000);
+};
+
+await runScenarios(
+  Object.fromEntries(Object.keys(VARIANTS).map((name) => [name, createScenario(name)])),
+  {
+    kinds: KINDS,
+    setUp: restoreCluster,
+  },
+);
