@@ -132,8 +132,8 @@ final class ErasureHistoryTest {
   }
 
   @Test
-  void keepsSegmentOfLargestPageSizeForRecordPurge() {
-    Operation[] notes = new Operation[40];
+  void keepsOversizedSegmentWithoutPurgedRecord() {
+    Operation[] notes = new Operation[70];
     Arrays.setAll(notes, index -> createNote("r" + index, 40_000));
     client.applyPage("north", createPage("c", createState("p1", 1, notes)));
     client.applyPage("north", createPage("c", createChange("p1", 2, createNote("small", 1))));
@@ -143,7 +143,7 @@ final class ErasureHistoryTest {
     Storage storage = client.context.storage;
     assertThat(storage.readSegments(storage.load().copies().get(0).id()))
         .extracting(segment -> segment.length)
-        .anyMatch(byteCount -> byteCount > 7_000_000);
+        .anyMatch(byteCount -> byteCount > 13_000_000);
   }
 
   @Test

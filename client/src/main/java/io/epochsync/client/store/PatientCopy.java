@@ -3,7 +3,6 @@ package io.epochsync.client.store;
 import io.epochsync.client.replica.RecordSet;
 import io.epochsync.protocol.ByteReader;
 import io.epochsync.protocol.ByteWriter;
-import io.epochsync.protocol.Limits;
 import io.epochsync.protocol.Operation;
 import io.epochsync.protocol.Operations;
 import java.util.HashSet;
@@ -33,10 +32,9 @@ public final class PatientCopy {
 
   /**
    * Filtering a segment takes several times its size in memory, so a record purge compacts a copy
-   * with a larger one than a page can have. Release 0.3.0 compacted a whole patient into one
-   * segment.
+   * if a larger one has the record. Release 0.3.0 compacted a whole patient into one segment.
    */
-  private static final int MAX_FILTERED_SEGMENT_BYTES = Limits.MAX_PAGE_BYTES * 3 / 2;
+  private static final int MAX_FILTERED_SEGMENT_BYTES = 12 << 20;
 
   final long id;
   final String team;
@@ -158,8 +156,20 @@ public final class PatientCopy {
 
   /** Excludes the purged records from {@code segment}, or requests a compaction that does. */
   private byte[] filterStoredSegment(byte[] segment) {
-    mustCompact |= segment.length > MAX_FILTERED_SEGMENT_BYTES;
+    if (segment.length > MAX_FILTERED_SEGMENT_BYTES) {
+      mustCompact = mustCompact || hasPurgedRecord(segment);
+      return segment;
+    }
     return mustCompact ? segment : excludePurgedRecords(segment);
+  }
+
+  private boolean hasPurgedRecord(byte[] segment) {
+    for (ByteReader reader = new ByteReader(segment); reader.hasRemaining(); ) {
+      if (Operations.read(reader).listRecords().stream().anyMatch(purgedRecords::contains)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private byte[] excludePurgedRecords(byte[] segment) {
