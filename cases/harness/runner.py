@@ -30,7 +30,8 @@ from pathlib import Path
 from distribution import CACHE_DIRECTORY, build_checkout, build_drivers, find_java_home
 
 EXPECTED_FAILURES_PATH = Path(__file__).resolve().parents[1] / "expected-failures.txt"
-GROUPS = ("answers", "memory", "devices", "recovery", "operations")
+# The cases start in this order, so the group with the shortest ones is last.
+GROUPS = ("answers", "recovery", "memory", "operations", "devices")
 CASE_TIMEOUT_SECONDS = 1200
 PORT_COUNT = 200
 # These ports are below the ephemeral range, so no outgoing connection takes the port of a restarting node.
