@@ -2,7 +2,6 @@ package io.epochsync.server.http;
 
 import static io.epochsync.core.testing.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.json.JsonMapper;
@@ -23,7 +22,6 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -125,19 +123,28 @@ class GatedChannelTest {
 
   @Test
   void pageWhoseTailCrossesTheReceiveWindowContinuesWhenItOpens() throws Exception {
-    assumeFalse(reader.getSocket() instanceof SSLSocket, "TLS hides the received byte count");
     int pageBytes;
     try (RawConnection stalled = server.connect("stalled")) {
       sendPage(server.openChannel(stalled, Frame.MEDIA_TYPE), LARGE_PAGE_BYTES, true);
       deliverOnAnotherConnection();
-      pageBytes = stalled.getSocket().getInputStream().available() - stalled.readHead().length();
+      pageBytes = stalled.countUnreadBytes() - stalled.readHead().length();
     }
-    // Only the framing and the end of this page exceed the window.
-    TestTransmission page = sendPage(openStream(), pageBytes, true);
-    deliverOnAnotherConnection();
-    assertThat(page.isWritten()).isFalse();
-    assertThat(page.getCheckCount()).as("attempts to write").isLessThan(100);
-    assertThat(reader.readChunkedBody()).isEqualTo(page.encodeFrames());
+    // Without TLS, only the framing and the end of the first page exceed the window. With TLS, the
+    // stalled reader's window was not full, so the page grows until it no longer fits.
+    for (; pageBytes < MAX_RECEIVED_BYTES; pageBytes += 256) {
+      try (RawConnection connection = server.connect("tablet-" + pageBytes)) {
+        TestTransmission page =
+            sendPage(server.openChannel(connection, Frame.MEDIA_TYPE), pageBytes, true);
+        deliverOnAnotherConnection();
+        boolean crossesWindow = !page.isWritten();
+        assertThat(page.getCheckCount()).as("attempts to write").isLessThan(100);
+        assertThat(connection.readChunkedBody()).isEqualTo(page.encodeFrames());
+        if (crossesWindow) {
+          return;
+        }
+      }
+    }
+    throw new AssertionError("every page below " + MAX_RECEIVED_BYTES + " bytes fits the window");
   }
 
   @Test

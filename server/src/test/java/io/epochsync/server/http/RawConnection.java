@@ -16,6 +16,8 @@ import java.net.SocketTimeoutException;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.stream.Collectors;
+import javax.net.SocketFactory;
+import javax.net.ssl.SSLSocketFactory;
 
 /** A blocking HTTP client that can send anything, and reads only when it is told to. */
 final class RawConnection implements AutoCloseable {
@@ -25,6 +27,7 @@ final class RawConnection implements AutoCloseable {
   private static final int IPPROTO_IP = 0;
   private static final int IP_MINTTL = 21;
 
+  private final Socket tcpSocket = new Socket();
   private final Socket socket;
   private final String token;
 
@@ -34,13 +37,21 @@ final class RawConnection implements AutoCloseable {
     }
   }
 
-  RawConnection(Socket socket, InetSocketAddress address, String token) throws IOException {
-    this.socket = socket;
+  RawConnection(SocketFactory sockets, InetSocketAddress address, String token) throws IOException {
     this.token = token;
-    socket.setReceiveBufferSize(RECEIVE_BUFFER_BYTES);
-    socket.setTcpNoDelay(true);
-    socket.setSoTimeout((int) Conditions.TIMEOUT.toMillis());
-    socket.connect(address);
+    tcpSocket.setReceiveBufferSize(RECEIVE_BUFFER_BYTES);
+    tcpSocket.setTcpNoDelay(true);
+    tcpSocket.setSoTimeout((int) Conditions.TIMEOUT.toMillis());
+    tcpSocket.connect(address);
+    socket =
+        sockets instanceof SSLSocketFactory tls
+            ? tls.createSocket(tcpSocket, address.getHostString(), address.getPort(), true)
+            : tcpSocket;
+  }
+
+  /** Returns the length of the kernel's receive queue, which includes the framing of TLS. */
+  int countUnreadBytes() throws IOException {
+    return tcpSocket.getInputStream().available();
   }
 
   Socket getSocket() {

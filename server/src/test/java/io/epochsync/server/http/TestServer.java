@@ -91,7 +91,7 @@ final class TestServer implements AutoCloseable {
 
   RawConnection connect(String device) throws IOException {
     return new RawConnection(
-        sockets.createSocket(),
+        sockets,
         address,
         secret.createDeviceToken("nurse", device, Instant.now().plusSeconds(600)));
   }
