@@ -15,13 +15,15 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
-import java.net.ServerSocket;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +40,7 @@ final class TestNode implements AutoCloseable {
 
   private final HttpClient client =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  private final List<Socket> portReservations = new ArrayList<>();
   private final SharedSecret secret;
   private final Path directory;
   private final String clientAddress;
@@ -46,11 +49,8 @@ final class TestNode implements AutoCloseable {
   private Node node;
 
   TestNode(Path directory) throws Exception {
-    try (ServerSocket clientSocket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
-        ServerSocket peerSocket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      clientAddress = "127.0.0.1:" + clientSocket.getLocalPort();
-      peerAddress = "127.0.0.1:" + peerSocket.getLocalPort();
-    }
+    clientAddress = reserveAddress();
+    peerAddress = reserveAddress();
     this.directory = directory;
     startNode(Map.of());
     secret = TestConfig.getSecret(directory);
@@ -65,6 +65,18 @@ final class TestNode implements AutoCloseable {
     node.close();
     action.accept(config.dataDirectory());
     startNode(clusterSettings);
+  }
+
+  /**
+   * Returns a free address, and keeps a socket bound to it that does not listen. The node can still
+   * listen there, but the kernel assigns the port to no other socket while the node is stopped.
+   */
+  private String reserveAddress() throws IOException {
+    Socket socket = new Socket();
+    portReservations.add(socket);
+    socket.setReuseAddress(true);
+    socket.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+    return "127.0.0.1:" + socket.getLocalPort();
   }
 
   private void startNode(Map<String, Object> clusterSettings) throws Exception {
@@ -177,6 +189,13 @@ final class TestNode implements AutoCloseable {
   public void close() {
     client.shutdownNow();
     node.close();
+    for (Socket socket : portReservations) {
+      try {
+        socket.close();
+      } catch (IOException error) {
+        throw new UncheckedIOException(error);
+      }
+    }
   }
 
   private HttpRequest.Builder buildRequest(
