@@ -170,7 +170,7 @@ export function isTokenMissing(error: unknown): boolean {
 export function canDependOnToken(error: unknown): boolean {
   const status =
     error instanceof ApiError || error instanceof NetworkError ? error.status : undefined;
-  return isTokenMissing(error) || [400, 403, 413, 431, 494].includes(status ?? 0);
+  return isTokenMissing(error) || [400, 401, 403, 413, 431, 494].includes(status ?? 0);
 }
 
 export function getRetryAfterMillis(error: unknown): number {

@@ -6,7 +6,12 @@ import { it } from 'node:test';
 import { openSqliteStore } from '@epochsync/client/sqlite';
 import { createEdit, waitUntil } from './support/cluster.js';
 import { readFixture } from './support/files.js';
-import { createPageResponse, decodeBase64, encodePage } from './support/responses.js';
+import {
+  createPageResponse,
+  createUnsignedToken,
+  decodeBase64,
+  encodePage,
+} from './support/responses.js';
 import {
   blockForever,
   createOpenStream,
@@ -27,10 +32,10 @@ function createPushHandler(result) {
 }
 
 /** Returns a client that has retained the record `retained`, and whose write of `held` is held. */
-async function openClientWithWrites(context) {
+async function openClientWithWrites(context, options = {}) {
   const store = await openSqliteStore(':memory:');
   const handlers = {};
-  const client = await openClient(context, handlers, { store });
+  const client = await openClient(context, handlers, { store, ...options });
   await client.sync();
   for (const [record, result] of Object.entries({ retained: APPLIED, held: HELD })) {
     Object.assign(handlers, {
@@ -100,6 +105,73 @@ it('erases a held write and keeps a retained one after a resync without a token'
 
   assert.deepEqual(await listStoredRecords(), ['retained']);
 });
+
+for (const [path, status] of [
+  ['teams', 401],
+  ['teams', 403],
+  ['status', 403],
+]) {
+  it(`keeps a held write of a removed patient if only ${path} gets ${status}`, async (context) => {
+    const { client, handlers, listStoredRecords } = await openClientWithWrites(context, {
+      retryTimeoutMillis: 1,
+    });
+    Object.assign(handlers, {
+      pull: createRemovalResponse,
+      status: createStatusHandler(HELD, [PATIENT]),
+      [path]: () => Response.json({ code: 'refused' }, { status }),
+    });
+
+    await assert.rejects(client.sync(), { status });
+
+    assert.equal(await client.getPatient(PATIENT), undefined);
+    assert.deepEqual(await listStoredRecords(), ['held', 'retained']);
+  });
+}
+
+it('keeps a held write after the refusal of a status call from before the removal', async (context) => {
+  const { client, handlers, listStoredRecords } = await openClientWithWrites(context);
+  const removal = new Promise((resolve) =>
+    client.addListener('notice', ({ notice }) => notice.patient === PATIENT && resolve()),
+  );
+  const status = context.mock.fn(createStatusHandler(HELD, [PATIENT]));
+  const firstCall = new Promise((resolve) =>
+    status.mock.mockImplementationOnce(() => {
+      resolve();
+      return removal.then(DEFAULT_HANDLERS.tokenless);
+    }),
+  );
+  Object.assign(handlers, { status, pull: () => firstCall.then(createRemovalResponse) });
+
+  await client.sync();
+
+  assert.deepEqual(await listStoredRecords(), ['held', 'retained']);
+});
+
+for (const [status, body] of [
+  [401, '{"code":"unauthenticated"}'],
+  [401, '<html>'],
+  [413, '{"code":"too_large"}'],
+]) {
+  it(`erases a held write if each request has another token and gets ${status} ${body}`, async (context) => {
+    let tokenCount = 0;
+    const { client, handlers, listStoredRecords } = await openClientWithWrites(context, {
+      getToken: () => `${createUnsignedToken()}${tokenCount++}`,
+      retryTimeoutMillis: 1,
+    });
+    const refuseToken = () => new Response(body, { status });
+    const removal = encodePage({ cursor: 'removed', removedPatients: [PATIENT] });
+    Object.assign(handlers, {
+      teams: refuseToken,
+      pull: refuseToken,
+      status: refuseToken,
+      tokenless: () => createPageResponse(removal),
+    });
+
+    await assert.rejects(client.sync(), { status });
+
+    assert.deepEqual(await listStoredRecords(), ['retained']);
+  });
+}
 
 it('shows an older copy if a later pull lacks the version of the removed one', async (context) => {
   const [northPage, southPage, changePage] = readFixture(

@@ -73,12 +73,16 @@ export class PatientViews {
       source?.copy,
     );
     const { version = 0, throughVersion = 0 } = source?.copy.header ?? {};
+    const teamIds = teams
+      .filter(({ id, copy }) => (source ? copy.has(patient) : this.queue.isCreating(patient, id)))
+      .map(({ id }) => id);
     return {
       patient,
-      teams: teams
-        .filter(({ id, copy }) => (source ? copy.has(patient) : this.queue.isCreating(patient, id)))
-        .map(({ id }) => id),
-      version: encodeViewVersion(this.createForm(patient, source, shown)),
+      teams: teamIds,
+      version: encodeViewVersion({
+        ...this.createForm(patient, source, shown),
+        ...(!source && { admissionTeam: teamIds[0] }),
+      }),
       isExact: version >= throughVersion,
       pendingMutationCount,
       records,
@@ -106,8 +110,17 @@ export class PatientViews {
     };
     const creation = newest ? undefined : shown.lastCreation;
     const status = creation?.result?.status;
+    // The notes of a new patient must reach the server even if the first write is rejected, or
+    // is lost in a restore before a page has delivered the patient.
+    const inheritsCreation =
+      creation !== undefined &&
+      (status === 'applied' ? createsUndeliveredPatient(creation) : status !== 'held');
+    // If a restore loses the patient, the server holds the write only for a known team.
+    const team =
+      edit.team ?? newest?.team ?? creation?.team ?? form.history?.team ?? form.admissionTeam;
     // A form that was opened before the patient's first page has no history to detect a restore.
-    const precedesDelivery = newest !== undefined && givenForm?.showsAdmission === true;
+    // A draft of release 0.3.0 has no admissionTeam.
+    const isAdmissionForm = team !== undefined && givenForm?.showsAdmission === true;
     const mutation = {
       ...edit,
       key: this.device.createNextKey(nowMillis),
@@ -116,17 +129,12 @@ export class PatientViews {
       after: this.saves
         .listDependencies(form, operations)
         .map((entry) => ({ ...entry, version: this.writes.getVersion(entry.key) })),
-      // If a restore loses the patient, the server holds the write only for a known team.
-      team: edit.team ?? newest?.team ?? creation?.team ?? form.history?.team,
-      // The notes of a new patient must reach the server even if the first write is rejected, or
-      // is lost in a restore before a page has delivered the patient.
-      createPatient:
-        edit.createPatient ||
-        precedesDelivery ||
-        (creation !== undefined &&
-          (status === 'applied' ? createsUndeliveredPatient(creation) : status !== 'held')),
+      team,
+      createPatient: edit.createPatient || inheritsCreation || isAdmissionForm,
+      // An inherited createPatient shows the patient only while its admission still does.
       isCreationObsolete:
-        !edit.createPatient && (precedesDelivery || creation?.isCreationObsolete === true),
+        !edit.createPatient &&
+        (inheritsCreation ? creation.isCreationObsolete === true : isAdmissionForm),
       isBaseFinal: givenForm ? this.saves.precedesReplay(givenForm) : !source,
     };
     checkMutationSize(mutation, this.saves.rules);

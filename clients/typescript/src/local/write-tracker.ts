@@ -126,10 +126,14 @@ export class WriteTracker {
           : !this.replica.findNewestCopy(patient) &&
             !(createPatient && !isCreationObsolete && this.replica.teams.has(team)),
       );
+    // Without a token, a resync never ends.
     const retained = this.queue
       .listRetainedPatients()
-      .filter((patient) => this.replica.isPatientLost(patient))
-      .flatMap((patient) => this.queue.listRetained(patient));
+      .filter((patient) => !this.replica.findNewestCopy(patient))
+      .flatMap((patient) => this.queue.listRetained(patient))
+      .filter(
+        (mutation) => this.replica.isPatientLost(mutation.patient) || this.isExpired(mutation),
+      );
     return [...new Set([...unapplied, ...this.queue.listUnchecked(), ...retained])];
   }
 
@@ -234,9 +238,13 @@ export class WriteTracker {
   /**
    * Without a token, no status call can confirm a loss or report a purge. Only the applied mutations
    * then wait for one, until they expire.
+   *
+   * @param requestedMutations the result of `listUnconfirmed` before the failed call
    */
-  eraseTextWithoutToken(): void {
+  eraseTextWithoutToken(requestedMutations: readonly QueuedMutation[]): void {
+    const keys = new Set(requestedMutations.map(({ key }) => key));
     this.listUnconfirmed()
+      .filter(({ key }) => keys.has(key))
       .filter((mutation) => !isRetained(mutation) || this.isExpired(mutation))
       .forEach((mutation) => this.eraseText(mutation));
   }
@@ -379,7 +387,8 @@ export class WriteTracker {
     return mutations.flatMap(({ result, ...mutation }) => (result ? { mutation, result } : []));
   }
 
-  private listUnconfirmed(): QueuedMutation[] {
+  /** Returns the mutations that await the confirmation of a loss. */
+  listUnconfirmed(): QueuedMutation[] {
     const { queue } = this;
     return [...new Set([...queue.listPatients(), ...queue.listRetainedPatients()])]
       .filter((patient) => !this.replica.findNewestCopy(patient))

@@ -1,4 +1,5 @@
 import { isPlainObject } from './json-text.js';
+import { checkIdentifier } from './limits.js';
 import type { Operation } from './operations.js';
 
 /** A team and its cursor when a form was opened, from which the server detects a restore. */
@@ -28,6 +29,8 @@ export interface ViewVersion {
   readonly number: number;
   /** @internal */
   readonly history?: History | undefined;
+  /** @internal The team in which the view showed an own admission without a copy. */
+  readonly admissionTeam?: string | undefined;
   /** @internal The timestamp of the store's newest key. Saves with later keys followed the view. */
   readonly lastKeyMillis: number;
   /** @internal The own writes on top of the copy, by record. */
@@ -106,6 +109,9 @@ export function decodeViewVersion(
   }
   if (version.patient !== patient) {
     throw new TypeError(`baseVersion is that of patient ${version.patient}, expected ${patient}`);
+  }
+  if (version.admissionTeam !== undefined) {
+    checkIdentifier('baseVersion.admissionTeam', version.admissionTeam);
   }
   const shownWrites = new Map<string, RecordWrites>();
   for (const record of records) {

@@ -164,6 +164,7 @@ export async function pullTeam(
       return isErasurePending ? getRemovalOutcome(attempt) : 'removed';
     }
     if (canDependOnToken(error) && requestCursor !== null) {
+      transport.isTokenRefused = true;
       await pullRemovals(attempt, team);
       if (await database.read(({ replica }) => !replica.teams.has(team))) {
         return 'removed';

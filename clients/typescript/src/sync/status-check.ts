@@ -1,4 +1,4 @@
-import { createRetryError } from '../errors.js';
+import { canDependOnToken, createRetryError, isTokenMissing } from '../errors.js';
 import type { LocalState } from '../local/local-state.js';
 import type { QueuedMutation } from '../local/upload-queue.js';
 import { listRecords } from '../protocol/form.js';
@@ -15,7 +15,12 @@ export function createStatusSizeLimit(): SizeLimit {
   return new SizeLimit(MIN_STATUS_BYTES, MAX_STATUS_BYTES);
 }
 
-/** Asks, by ID only, for the outcomes of held writes and whether any stored text was purged. */
+/**
+ * Asks, by ID only, for the outcomes of held writes and whether any stored text was purged.
+ *
+ * A call that lacks a valid token erases the text that awaited the confirmation of a loss when the
+ * call was sent. No other request's failure erases text.
+ */
 export class StatusCheck {
   /** The keys that the current pass over the queue has asked for, and whether each got `retry`. */
   private readonly requestedKeys = new Map<string, boolean>();
@@ -33,13 +38,11 @@ export class StatusCheck {
     transport,
     route,
   }: Attempt): Promise<{ outcome: AttemptOutcome; needsPull: boolean }> {
-    const { mutations, unconfirmed } = await database.read((state) => {
-      const mutations = this.listNextMutations(state);
-      const unconfirmed = mutations.filter((mutation) =>
-        state.writes.awaitsLossConfirmation(mutation),
-      );
-      return { mutations, unconfirmed: new Set(unconfirmed) };
-    });
+    const { mutations, unconfirmed, hasTeam } = await database.read((state) => ({
+      mutations: this.listNextMutations(state),
+      unconfirmed: new Set(state.writes.listUnconfirmed()),
+      hasTeam: state.replica.teams.size > 0,
+    }));
     if (mutations.length === 0) {
       this.finishPass();
       return { outcome: 'finished', needsPull: false };
@@ -49,8 +52,18 @@ export class StatusCheck {
     const body = `{"writes":[${batch.mutations.map(encodeQuery).join(',')}]}`;
     const { answers, accessiblePatients } = await transport
       .getWriteStatuses(route.selectBaseUrl(), batch, body)
-      .catch((error: unknown) => {
+      .catch(async (error: unknown) => {
         this.size.recordFailure(error, batch.byteCount);
+        // A proxy can refuse only this path. A store without a team has no pull to compare with.
+        if (
+          unconfirmed.size > 0 &&
+          (isTokenMissing(error) ||
+            (canDependOnToken(error) && (transport.isTokenRefused || !hasTeam)))
+        ) {
+          await database.transactOrDefer(({ writes }) =>
+            writes.eraseTextWithoutToken([...unconfirmed]),
+          );
+        }
         throw error;
       });
     this.size.grow();

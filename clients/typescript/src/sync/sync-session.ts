@@ -1,4 +1,4 @@
-import { canDependOnToken, isTokenMissing } from '../errors.js';
+import { canDependOnToken } from '../errors.js';
 import { isRemoval } from '../protocol/events.js';
 import { Semaphore } from '../semaphore.js';
 import type { AttemptOutcome } from './attempt.js';
@@ -23,12 +23,6 @@ export class SyncSession {
   private readonly listenerRemovers: (() => void)[];
   /** Whether a write or a removal may have made the pulls so far insufficient. */
   private needsFinalPull = false;
-  /** Whether the latest request for the list of teams has lacked a valid token of the owner. */
-  private isTokenMissing = false;
-  /** Whether the latest status call has lacked one. */
-  private isStatusTokenMissing = false;
-  /** The token's version at the latest of those failures, which says nothing about a later token. */
-  private failedTokenVersion = 0;
 
   constructor(
     private readonly context: SyncContext,
@@ -71,15 +65,6 @@ export class SyncSession {
       try {
         this.context.topology.updateTeams(await transport.listTeams(route.selectBaseUrl()));
         route.recordProgress();
-        this.isTokenMissing = false;
-        this.isStatusTokenMissing = false;
-      } catch (error) {
-        if (canDependOnToken(error)) {
-          this.isTokenMissing = true;
-          this.failedTokenVersion = this.context.tokens.tokenVersion;
-          this.eraseTextIfTokenIsMissing();
-        }
-        throw error;
       } finally {
         // The list names the leaders, but removals get through without it, even after a 401.
         // Pulls do not wait for pushes, so that a short connection delivers the removals.
@@ -171,33 +156,16 @@ export class SyncSession {
 
   private startStatusCheck(): void {
     const check = new StatusCheck(this.context.statusSize);
-    this.runner.startTask('status', undefined, async (attempt) => {
-      const { outcome, needsPull } = await check
-        .requestNextBatch(attempt)
-        .catch((error: unknown) => {
-          if (isTokenMissing(error)) {
-            this.isStatusTokenMissing = true;
-            this.failedTokenVersion = this.context.tokens.tokenVersion;
-          }
-          this.eraseTextIfTokenIsMissing();
-          throw error;
-        });
-      this.isStatusTokenMissing = false;
-      this.needsFinalPull ||= needsPull;
-      return outcome;
-    });
-    this.eraseTextIfTokenIsMissing();
-  }
-
-  private eraseTextIfTokenIsMissing(): void {
-    if (
-      (this.isTokenMissing || this.isStatusTokenMissing) &&
-      this.failedTokenVersion === this.context.tokens.tokenVersion
-    ) {
-      this.runner.startTask('erase', undefined, async ({ database }) => {
-        await database.transactOrDefer(({ writes }) => writes.eraseTextWithoutToken());
-        return 'finished';
-      });
-    }
+    // Only a call that follows a removal can erase the text of its patient's writes.
+    this.runner.startTask(
+      'status',
+      undefined,
+      async (attempt) => {
+        const { outcome, needsPull } = await check.requestNextBatch(attempt);
+        this.needsFinalPull ||= needsPull;
+        return outcome;
+      },
+      canDependOnToken,
+    );
   }
 }

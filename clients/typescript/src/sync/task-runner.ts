@@ -5,6 +5,7 @@ import { Route } from './route.js';
 import type { SyncContext } from './sync-context.js';
 import { Transport } from './transport.js';
 
+type ErrorPredicate = (error: unknown) => boolean;
 type AttemptFunction = (attempt: Attempt) => Promise<AttemptOutcome>;
 
 /**
@@ -39,8 +40,18 @@ export class TaskRunner {
    * Starts the task `name`, or makes the running one attempt once more before it ends.
    *
    * @param team the team whose replicas get the task's requests
+   * @param isRestartable accepts the errors after which this call causes an attempt without a delay,
+   *   also if the task was given up
    */
-  startTask(name: string, team: string | undefined, runAttempt: AttemptFunction): void {
+  startTask(
+    name: string,
+    team: string | undefined,
+    runAttempt: AttemptFunction,
+    isRestartable: ErrorPredicate = () => false,
+  ): void {
+    if (isRestartable(this.failedTasks.get(name))) {
+      this.failedTasks.delete(name);
+    }
     if (this.isRunning(name)) {
       this.repeatedTasks.add(name);
       for (const [wake, task] of this.sleepers) {
@@ -51,7 +62,7 @@ export class TaskRunner {
     } else if (!this.isStopped() && !this.failedTasks.has(name)) {
       this.tasks.set(
         name,
-        Promise.resolve().then(() => this.runTask(name, team, runAttempt)),
+        Promise.resolve().then(() => this.runTask(name, team, runAttempt, isRestartable)),
       );
     }
   }
@@ -90,6 +101,7 @@ export class TaskRunner {
     name: string,
     team: string | undefined,
     runAttempt: AttemptFunction,
+    isRestartable: ErrorPredicate,
   ): Promise<void> {
     const { config, database, listeners, topology } = this.context;
     const route = new Route(topology, team, config);
@@ -103,6 +115,9 @@ export class TaskRunner {
       } catch (error) {
         if (this.isStopped()) {
           break;
+        }
+        if (isRestartable(error) && this.repeatedTasks.has(name)) {
+          continue;
         }
         if (
           !this.retriesForever &&
@@ -121,7 +136,7 @@ export class TaskRunner {
         }
         await this.sleep(
           route.recordFailure(error),
-          error instanceof QuotaError ? name : undefined,
+          error instanceof QuotaError || isRestartable(error) ? name : undefined,
         );
       }
     }

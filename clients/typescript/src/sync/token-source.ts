@@ -14,8 +14,6 @@ const BLOCKED_TIMEOUT_MILLIS = 100;
  * fails or blocks, its last token is used, so that removals and pushes still get through.
  */
 export class TokenSource {
-  /** Increases whenever the callback returns another token. */
-  tokenVersion = 0;
   private lastToken: string | undefined;
   private callCount = 0;
   /** The number of the call that has returned `lastToken`. The token of an earlier one is outdated. */
@@ -100,7 +98,6 @@ export class TokenSource {
         this.isBlocked = false;
         if (callNumber > this.lastTokenCallNumber) {
           this.lastTokenCallNumber = callNumber;
-          this.tokenVersion += token === this.lastToken ? 0 : 1;
           this.lastToken = token;
         }
         return this.lastToken ?? token;

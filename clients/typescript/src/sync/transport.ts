@@ -53,6 +53,8 @@ interface ApiRequest {
 
 /** Makes single attempts at the tablet API's requests, until `signal` aborts. */
 export class Transport {
+  /** Whether a pull with a token was refused, and no request with one has succeeded since. */
+  isTokenRefused = false;
   private readonly controllers = new Set<AbortController>();
   private readonly peerWatcher: PeerWatcher;
   private hasTokenFailed = false;
@@ -310,6 +312,7 @@ export class Transport {
           `${url} answered with Content-Type ${contentType ?? 'unset'}, expected ${mediaType}`,
         );
       }
+      this.isTokenRefused &&= token === null;
       yield* readChunks();
     } catch (error) {
       this.context.isConnected &&= !(error instanceof NetworkError);

@@ -102,7 +102,9 @@ class FixtureRunner {
     } else if (step.history) {
       await this.database.transact(({ replayer }) => replayer.recordHistory(step.history));
     } else if (step.tokenMissing) {
-      await this.database.transact(({ writes }) => writes.eraseTextWithoutToken());
+      await this.database.transact(({ writes }) =>
+        writes.eraseTextWithoutToken(writes.listUnconfirmed()),
+      );
     } else if (step.identity) {
       const { outcome, ...identity } = step.identity;
       const binding = this.database.transact(({ device }) => {

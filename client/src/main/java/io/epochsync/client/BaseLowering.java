@@ -64,7 +64,7 @@ final class BaseLowering {
       }
     }
     ViewVersion form =
-        new ViewVersion(mutation.patient(), base, null, Long.MAX_VALUE, movedByRecord);
+        new ViewVersion(mutation.patient(), base, null, null, Long.MAX_VALUE, movedByRecord);
     LocalWrite lowered =
         write.withBase(
             base, mergeEntries(tracker.computeAfter(form, mutation.operations().decode()), after));

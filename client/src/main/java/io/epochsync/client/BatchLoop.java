@@ -86,7 +86,7 @@ abstract class BatchLoop extends RequestLoop {
 
   /** Halves a batch that is refused as a whole, so that one write cannot block the others. */
   @Override
-  final void handleRefusal(String baseUrl, Problem problem) {
+  void handleRefusal(String baseUrl, Problem problem) {
     if (problem.hasCode(ErrorCode.HISTORY_CHANGED) && !Objects.equals(getHistory(), sentHistory)) {
       // The response has started the replay, whose writes the next request has first.
       route.recordSuccess();

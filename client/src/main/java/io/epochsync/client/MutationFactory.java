@@ -37,13 +37,7 @@ final class MutationFactory {
     boolean createsPatient = false;
     if (overlay.copy == null && lastWrite != null) {
       team = lastWrite.mutation().team();
-      // If the admission alone is rejected, or a restore loses it before a page has delivered the
-      // patient, the later notes must still have a patient.
-      createsPatient =
-          lastWrite.mutation().createPatient()
-              && (lastWrite.isQueued()
-                  || lastWrite.hasStatus(MutationResult.Status.REJECTED)
-                  || lastWrite.getAdmissionTeam() != null);
+      createsPatient = inheritsCreation(overlay, lastWrite);
     }
     ViewVersion base =
         edit.baseVersion() != null
@@ -53,8 +47,11 @@ final class MutationFactory {
       // If a restore loses the patient, the server holds the write only for a known team.
       team = base.history.team();
     }
-    // A form that was opened before the patient's first page has no history to detect a restore.
-    createsPatient |= overlay.copy != null && edit.baseVersion() != null && showsAdmission(base);
+    if (base.admissionTeam != null) {
+      // A form that was opened before the patient's first page has no history to detect a restore.
+      createsPatient = true;
+      team = team == null ? base.admissionTeam : team;
+    }
     List<Dependency> after = tracker.computeAfter(base, edit.operations());
     if (!tracker.knowsSavesSince(base)) {
       // The edit may build on a forgotten write. A key that is never pushed makes the server hold
@@ -96,7 +93,7 @@ final class MutationFactory {
       }
     }
     return new ViewVersion(
-        edit.patient(), number, history, context.lastKeyMillis, overlay.getWritesByRecord());
+        edit.patient(), number, history, null, context.lastKeyMillis, overlay.getWritesByRecord());
   }
 
   /** Returns whether the author of {@code edit} sees a new patient, without any server data. */
@@ -105,9 +102,17 @@ final class MutationFactory {
         && (edit.newPatientTeam() != null || !patientReader.listTeams(edit.patient()).isEmpty());
   }
 
-  /** Returns whether {@code base} showed only own writes, without a copy of the patient. */
-  private static boolean showsAdmission(ViewVersion base) {
-    return base.history == null && base.getNumber() == 0 && !base.shownWritesByRecord.isEmpty();
+  /**
+   * Returns whether the write after {@code lastWrite} has its {@code createPatient}. If the
+   * admission alone is rejected, or a restore loses it before a page has delivered the patient, the
+   * later notes must still have a patient.
+   */
+  static boolean inheritsCreation(Overlay overlay, LocalWrite lastWrite) {
+    return overlay.copy == null
+        && lastWrite.mutation().createPatient()
+        && (lastWrite.isQueued()
+            || lastWrite.hasStatus(MutationResult.Status.REJECTED)
+            || lastWrite.getAdmissionTeam() != null);
   }
 
   private static void requireSizeWithinLimit(Mutation mutation) {

@@ -156,6 +156,7 @@ final class PatientReader {
             patient,
             copy == null ? 0 : copy.getVersion(),
             getHistory(copy),
+            copy == null ? teams.get(0) : null,
             context.lastKeyMillis,
             shownWrites),
         copy == null || copy.isExact(),

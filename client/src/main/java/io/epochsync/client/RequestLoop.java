@@ -279,6 +279,9 @@ abstract class RequestLoop {
       recordActivity();
       synchronized (context) {
         if (exchange == this) {
+          if (newStatus == 200 && token != null) {
+            tokenSource.isTokenRefused = false;
+          }
           observer.reportHistory(history);
         }
       }

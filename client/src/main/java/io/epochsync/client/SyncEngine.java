@@ -66,15 +66,6 @@ final class SyncEngine implements RequestLoop.Observer {
   private long requiredDirectoryGeneration;
   private boolean hasDirectoryFailed;
 
-  /** Whether the latest request for the list of teams has lacked a valid token of the owner. */
-  private boolean isTokenMissing;
-
-  /** The token's version at that failure, which says nothing about a later token. */
-  private long failedTokenVersion;
-
-  /** Whether a status call has lacked a valid token since the last {@link #advanceRequests}. */
-  private boolean isStatusTokenMissing;
-
   SyncEngine(
       SyncContext context,
       WriteQueue writeQueue,
@@ -203,12 +194,12 @@ final class SyncEngine implements RequestLoop.Observer {
       return;
     }
     hasDirectoryFailed |= source instanceof TeamDirectory;
-    // The token of a failed push or pull can be renewed long before the next list of teams.
-    if (source instanceof TeamDirectory && (problem.isTokenMissing() || !problem.isTransient())) {
-      isTokenMissing = true;
-      failedTokenVersion = context.tokenSource.getTokenVersion();
+    if (source instanceof TeamDirectory && problem.canDependOnToken()) {
+      updateStorage(writeQueue::retainWritesOfUnpulledTeams);
+      if (syncs.isEmpty()) {
+        statusChecker.requestRound();
+      }
     }
-    isStatusTokenMissing |= source instanceof StatusChecker && problem.isTokenMissing();
     for (Sync sync : syncs) {
       sync.lastProblem = problem;
       if (isPermanent) {
@@ -259,11 +250,6 @@ final class SyncEngine implements RequestLoop.Observer {
       statusChecker.requestRound();
     }
     statusChecker.poll();
-    if (isStatusTokenMissing
-        || (isTokenMissing && failedTokenVersion == context.tokenSource.getTokenVersion())) {
-      isStatusTokenMissing = false;
-      updateStorage(writeQueue::eraseTextWithoutToken);
-    }
     boolean hasOutdatedCopy = outdatedCopies.takePullRequest();
     if (writeQueue.takePullRequest() || hasOutdatedCopy) {
       context.generation++;
@@ -353,7 +339,6 @@ final class SyncEngine implements RequestLoop.Observer {
 
   /** A following client uses each periodic list for the checks that a sync would make. */
   private void handleTeamList(List<String> teams) {
-    isTokenMissing = false;
     updateTeams(teams);
     if (syncs.isEmpty()) {
       statusChecker.requestRound();

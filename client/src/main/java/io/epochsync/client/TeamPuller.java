@@ -287,6 +287,7 @@ final class TeamPuller extends RequestLoop {
     } else if (problem.hasCode(ErrorCode.UNAUTHENTICATED)
         || (!isTokenless && !problem.isTransient())) {
       // The token can be the cause of any refusal, for example by its size.
+      context.tokenSource.isTokenRefused |= !isTokenless;
       handleMissingToken(baseUrl, problem);
     } else {
       super.handleRefusal(baseUrl, problem);

@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 final class TokenSource {
   static final long TIMEOUT_MILLIS = 10_000;
 
+  /** Whether a pull with a token was refused, and no request with one has succeeded since. */
+  boolean isTokenRefused;
+
   private final SyncContext context;
   private @Nullable CompletableFuture<String> call;
   private long callDeadlineMillis;
@@ -28,7 +31,7 @@ final class TokenSource {
   private long returnedCallNumber;
 
   private @Nullable String lastToken;
-  private long tokenVersion;
+
   private volatile @Nullable Problem lastProblem;
 
   TokenSource(SyncContext context) {
@@ -48,11 +51,6 @@ final class TokenSource {
   /** Returns why the latest request got no token, or null if the supplier has since given one. */
   @Nullable Problem getProblem() {
     return lastProblem;
-  }
-
-  /** Returns a number that increases whenever the supplier gives another token of the owner. */
-  long getTokenVersion() {
-    return tokenVersion;
   }
 
   private String awaitToken() {
@@ -110,14 +108,10 @@ final class TokenSource {
           throw new TimeoutException("a later call of tokenSupplier has returned first");
         }
         returnedCallNumber = callNumber;
-        boolean isTokenChanged = !token.equals(lastToken);
         // It stays null if the token is refused.
         lastToken = null;
         context.ownership.requireOwner(identity);
         lastToken = token;
-        if (isTokenChanged) {
-          tokenVersion++;
-        }
         lastProblem = null;
       }
       result.complete(token);

@@ -13,6 +13,9 @@ public final class ViewVersion {
   final String patient;
   final Mutation.@Nullable History history;
 
+  /** The team in which the view showed an own admission without a copy, or null. */
+  final @Nullable String admissionTeam;
+
   /** The key timestamp of the store's newest write when the view was read. */
   final long lastKeyMillis;
 
@@ -23,11 +26,13 @@ public final class ViewVersion {
       String patient,
       long number,
       Mutation.@Nullable History history,
+      @Nullable String admissionTeam,
       long lastKeyMillis,
       Map<String, RecordWrites> shownWritesByRecord) {
     this.patient = patient;
     this.number = number;
     this.history = history;
+    this.admissionTeam = admissionTeam;
     this.lastKeyMillis = lastKeyMillis;
     this.shownWritesByRecord = shownWritesByRecord;
   }
@@ -43,6 +48,7 @@ public final class ViewVersion {
         && patient.equals(version.patient)
         && number == version.number
         && Objects.equals(history, version.history)
+        && Objects.equals(admissionTeam, version.admissionTeam)
         && lastKeyMillis == version.lastKeyMillis
         && shownWritesByRecord.equals(version.shownWritesByRecord);
   }

@@ -98,11 +98,13 @@ final class WriteQueue {
     Overlay overlay = patientReader.getOverlay(edit.patient());
     Mutation mutation = mutationFactory.createMutation(edit, overlay);
     LocalWrite lastWrite = store.getWrites().getLastWrite(edit.patient());
+    // An inherited createPatient shows the patient only while its admission still does.
     boolean inheritsObsoleteCreation =
         mutation.createPatient()
             && edit.newPatientTeam() == null
-            && lastWrite != null
-            && lastWrite.isCreationObsolete();
+            && (lastWrite == null
+                || lastWrite.isCreationObsolete()
+                || !MutationFactory.inheritsCreation(overlay, lastWrite));
     boolean isBaseFinal =
         edit.baseVersion() == null
             ? overlay.copy == null
@@ -278,10 +280,17 @@ final class WriteQueue {
   /**
    * Without a token, no status call can confirm a loss or report a purge. Only the applied writes
    * then wait for one, until they expire.
+   *
+   * @param requestedWrites the result of {@link #listUnconfirmedWrites} before the failed call
    */
-  void eraseTextWithoutToken() {
+  void eraseTextWithoutToken(List<LocalWrite> requestedWrites) {
+    Set<Long> sequences =
+        requestedWrites.stream().map(LocalWrite::sequence).collect(Collectors.toSet());
     List<LocalWrite> writes = listUnconfirmedWrites();
-    writes.removeIf(write -> write.isRetained() && !retainedWrites.isExpired(write));
+    writes.removeIf(
+        write ->
+            !sequences.contains(write.sequence())
+                || (write.isRetained() && !retainedWrites.isExpired(write)));
     if (!writes.isEmpty()) {
       history.startReplayIfDue();
       store.runUpdate(
@@ -323,6 +332,19 @@ final class WriteQueue {
   /** Retains the applied writes to the patients that the removed {@code team} never delivered. */
   void recordTeamRemoval(String team) {
     retainUndeliveredWrites(write -> team.equals(write.mutation().team()));
+  }
+
+  /** Starts the expiry of the applied writes whose team has no cursor, and so gets no removal. */
+  void retainWritesOfUnpulledTeams() {
+    List<String> teams = store.listTeams();
+    Predicate<LocalWrite> isUnpulled =
+        write ->
+            write.hasStatus(Status.APPLIED)
+                && !hasCopy(write)
+                && !teams.contains(write.mutation().team());
+    if (store.getWrites().listWrites().stream().anyMatch(isUnpulled)) {
+      store.runUpdate(() -> retainUndeliveredWrites(isUnpulled));
+    }
   }
 
   private void retainUndeliveredWrites(Predicate<LocalWrite> filter) {
@@ -459,7 +481,7 @@ final class WriteQueue {
   /**
    * Returns the retained, held and discarded writes that have text but no copy of their patient.
    */
-  private List<LocalWrite> listUnconfirmedWrites() {
+  List<LocalWrite> listUnconfirmedWrites() {
     WriteTable writes = store.getWrites();
     return Stream.concat(writes.getPatients().stream(), writes.getRetainedPatients().stream())
         .filter(patient -> store.getCopies(patient).isEmpty())
@@ -484,7 +506,9 @@ final class WriteQueue {
       return true;
     }
     if (write.isRetained()) {
-      return patientReader.isCopyMissing(write);
+      // Without a token, a resync never ends.
+      return patientReader.isCopyMissing(write)
+          || (!hasCopy(write) && retainedWrites.isExpired(write));
     }
     if (write.isQueued()) {
       return !hasCopy(write) && !isAdmissionToStoredTeam(write);

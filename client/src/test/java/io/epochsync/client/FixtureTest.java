@@ -139,7 +139,8 @@ final class FixtureTest {
       case "push" -> pushWrites(argument);
       case "history" -> client.queue.history.recordResponse(argument.asText());
       case "status" -> checkStatuses(argument);
-      case "tokenMissing" -> client.queue.eraseTextWithoutToken();
+      case "tokenMissing" ->
+          client.queue.eraseTextWithoutToken(client.queue.listUnconfirmedWrites());
       case "identity" ->
           assertRefusedAsExpected(
               argument,

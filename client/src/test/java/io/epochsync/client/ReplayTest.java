@@ -85,6 +85,9 @@ final class ReplayTest extends ScriptedClientTest {
     client.startFollowing();
     transport.getOpen(TEAMS).respond(401, "{'code':'unauthenticated'}");
     transport.getOpen(PULL).respond(new Page(List.of(Pages.INITIAL_SYNC), "c3", true));
+    // The first call precedes the removal.
+    transport.getOpen(STATUS).respond(401, "{'code':'unauthenticated'}");
+    transport.getOpen(STATUS).respond(401, "{'code':'unauthenticated'}");
 
     assertThat(storage.load().writes())
         .extracting(write -> write.listRecords().size())

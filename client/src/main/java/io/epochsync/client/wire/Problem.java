@@ -70,6 +70,11 @@ public record Problem(
         || code.equals(IDENTITY_MISMATCH);
   }
 
+  /** Returns whether the token can be the cause of this failure, for example by its size. */
+  public boolean canDependOnToken() {
+    return isTokenMissing() || !isTransient();
+  }
+
   /** Returns whether the same request can succeed later or on another node. */
   public boolean isTransient() {
     return (status == NO_RESPONSE
