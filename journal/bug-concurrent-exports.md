@@ -16,4 +16,4 @@ Neither the file nor its checkpoint was locked. `backup run` had the same gap if
 
 ## Cost
 
-An empty lock file beside the checkpoint, and one in the target. S3 has no lock, so there a second run is refused only when it continues the same backup.
+An empty lock file beside the checkpoint, and one in the target. S3 needed a [lease](bug-second-backup-on-s3.md).

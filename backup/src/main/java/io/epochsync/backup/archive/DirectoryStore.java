@@ -2,7 +2,6 @@ package io.epochsync.backup.archive;
 
 import static java.util.Objects.requireNonNull;
 
-import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
@@ -57,9 +56,10 @@ record DirectoryStore(Path root) implements FileStore {
   }
 
   @Override
-  public Closeable lockForWriting() throws IOException {
+  public WriterLock lockForWriting() throws IOException {
     return FileLocks.lockFile(
-        Files.createDirectories(root).resolve(".lock"), "another backup is writing to " + root);
+            Files.createDirectories(root).resolve(".lock"), "another backup is writing to " + root)
+        ::close;
   }
 
   @Override

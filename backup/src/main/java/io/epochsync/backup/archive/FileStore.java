@@ -1,6 +1,5 @@
 package io.epochsync.backup.archive;
 
-import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Path;
@@ -39,13 +38,11 @@ public interface FileStore extends AutoCloseable {
   boolean hasFile(String name) throws IOException;
 
   /**
-   * Excludes other writers until the result is closed, if the store has locks.
+   * Excludes other writers until the result is closed.
    *
    * @throws IOException if another writer has the lock
    */
-  default Closeable lockForWriting() throws IOException {
-    return () -> {};
-  }
+  WriterLock lockForWriting() throws IOException;
 
   List<String> listDirectories() throws IOException;
 

@@ -2,6 +2,7 @@ package io.epochsync.backup.archive;
 
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
@@ -26,6 +27,7 @@ record S3Store(S3Client client, String bucket, String prefix) implements FileSto
   static final String SCHEME = "s3://";
 
   private static final int PRECONDITION_FAILED = 412;
+  private static final Duration LEASE_TIMEOUT = Duration.ofSeconds(10);
 
   static S3Store open(String target, S3ClientBuilder builder) throws IOException {
     String[] parts = target.substring(SCHEME.length()).replaceAll("/+$", "").split("/", 2);
@@ -99,6 +101,11 @@ record S3Store(S3Client client, String bucket, String prefix) implements FileSto
                 .contents()
                 .stream()
                 .anyMatch(object -> object.key().equals(prefix + name)));
+  }
+
+  @Override
+  public WriterLock lockForWriting() throws IOException {
+    return FileLease.acquire(this, LEASE_TIMEOUT);
   }
 
   @Override

@@ -6,6 +6,7 @@ import io.epochsync.backup.archive.Archive;
 import io.epochsync.backup.archive.BackupState;
 import io.epochsync.backup.archive.DamagedBackupException;
 import io.epochsync.backup.archive.Tasks;
+import io.epochsync.backup.archive.WriterLock;
 import io.epochsync.core.export.BackupCatalog;
 import io.epochsync.core.recovery.ClusterManifest;
 import java.io.IOException;
@@ -78,7 +79,7 @@ public final class BackupRunner {
 
   /** Runs until the thread is interrupted, a failure is permanent, or the policy ends it. */
   public void run() throws IOException {
-    try (var _ = archive.store().lockForWriting();
+    try (WriterLock lock = archive.store().lockForWriting();
         threads) {
       try {
         readClock();
@@ -90,6 +91,7 @@ public final class BackupRunner {
             Tasks.awaitResult(reporter);
           }
           Tasks.sleepMillis(STEP_MILLIS);
+          lock.requireHeld();
         }
       } finally {
         threads.shutdownNow();

@@ -102,6 +102,8 @@ final class RecoveryDrillIT {
       cluster.restartNode(node);
       if (node == 0) {
         waitUntilArchived(shell);
+        assertThat(shell.runScript("! " + BACKUP + " --once 2>&1"))
+            .contains("another backup is writing to s3://backups/drill/");
       }
     }
     export.destroyForcibly().waitFor();

@@ -1,6 +1,7 @@
 package io.epochsync.simulation.workload;
 
 import io.epochsync.backup.archive.FileStore;
+import io.epochsync.backup.archive.WriterLock;
 import java.nio.file.FileAlreadyExistsException;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +36,11 @@ final class MemoryFileStore implements FileStore {
   @Override
   public boolean hasFile(String name) {
     return files.containsKey(name);
+  }
+
+  @Override
+  public WriterLock lockForWriting() {
+    return () -> {};
   }
 
   @Override

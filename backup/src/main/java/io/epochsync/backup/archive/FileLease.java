@@ -1,0 +1,134 @@
+package io.epochsync.backup.archive;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.FileAlreadyExistsException;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A {@link WriterLock} for a store without locks. The holder keeps creating the next of a series of
+ * numbered files. A writer takes over by creating that file first, which ends the former holder's
+ * lease, so no clocks are compared. Thread-safe.
+ */
+final class FileLease implements WriterLock {
+  private static final String DIRECTORY = ".lease";
+  private static final int RENEWALS_PER_TIMEOUT = 5;
+
+  /** A file has {@code PID@HOST} and a random ID, or nothing once the lease is released. */
+  private static final Pattern HOLDER_PATTERN = Pattern.compile("([0-9]{1,18})@(\\S+) \\S+");
+
+  private static final String PROCESS_NAME = ManagementFactory.getRuntimeMXBean().getName();
+
+  private final FileStore store;
+  private final long renewalNanos;
+  private final String holder = PROCESS_NAME + " " + UUID.randomUUID();
+  private final ScheduledExecutorService renewer =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().daemon().name("backup-lease").factory());
+  private long generation;
+  private long renewedNanos;
+  private @Nullable IOException failure;
+
+  private FileLease(FileStore store, Duration timeout) {
+    this.store = store;
+    renewalNanos = timeout.toNanos() / RENEWALS_PER_TIMEOUT;
+  }
+
+  /** Throws if the holder renews its lease within {@code timeout}. */
+  static FileLease acquire(FileStore store, Duration timeout) throws IOException {
+    FileLease lease = new FileLease(store, timeout);
+    lease.takeOver();
+    lease.renewer.scheduleWithFixedDelay(
+        lease::renewIfDue, lease.renewalNanos, lease.renewalNanos / 2, TimeUnit.NANOSECONDS);
+    return lease;
+  }
+
+  @Override
+  public synchronized void requireHeld() throws IOException {
+    renewIfDue();
+    if (failure != null) {
+      throw new IOException(failure.getMessage(), failure);
+    }
+  }
+
+  @Override
+  public synchronized void close() throws IOException {
+    renewer.shutdown();
+    if (failure == null) {
+      failure = new IOException("the lease of " + store.getLocation() + " is released");
+      createNextFile("");
+    }
+  }
+
+  private synchronized void takeOver() throws IOException {
+    generation = findLastGeneration(store.listFiles(DIRECTORY));
+    byte[] content = store.readFile(DIRECTORY + "/" + generation);
+    boolean isFree = content == null ? generation == 0 : hasEnded(new String(content, UTF_8));
+    for (int poll = 0; !isFree && poll < RENEWALS_PER_TIMEOUT; poll++) {
+      Tasks.sleepMillis(TimeUnit.NANOSECONDS.toMillis(renewalNanos));
+      requireLastGeneration(store.listFiles(DIRECTORY));
+    }
+    createNextFile(holder);
+  }
+
+  /** Returns whether the lease is released, or its process on this host has exited. */
+  private static boolean hasEnded(String content) {
+    Matcher matcher = HOLDER_PATTERN.matcher(content);
+    return content.isEmpty()
+        || (matcher.matches()
+            && PROCESS_NAME.endsWith("@" + matcher.group(2))
+            && ProcessHandle.of(Long.parseLong(matcher.group(1))).isEmpty());
+  }
+
+  private synchronized void renewIfDue() {
+    if (failure == null && System.nanoTime() - renewedNanos >= renewalNanos) {
+      try {
+        createNextFile(holder);
+      } catch (IOException e) {
+        failure = e;
+      }
+    }
+  }
+
+  private void createNextFile(String content) throws IOException {
+    renewedNanos = System.nanoTime();
+    String name = Long.toString(++generation);
+    try {
+      store.createFile(DIRECTORY + "/" + name, content.getBytes(UTF_8));
+    } catch (FileAlreadyExistsException e) {
+      throw describeConflict(e);
+    }
+    // The creation also succeeds if a later holder has already deleted its file of that name.
+    List<String> files = store.listFiles(DIRECTORY);
+    requireLastGeneration(files);
+    store.deleteFiles(DIRECTORY, files.stream().filter(file -> !file.equals(name)).toList());
+  }
+
+  private void requireLastGeneration(List<String> files) throws IOException {
+    if (findLastGeneration(files) != generation) {
+      throw describeConflict(null);
+    }
+  }
+
+  private static long findLastGeneration(List<String> files) {
+    return files.stream()
+        .filter(file -> file.matches("[0-9]{1,18}"))
+        .mapToLong(Long::parseLong)
+        .max()
+        .orElse(0);
+  }
+
+  private IOException describeConflict(@Nullable IOException cause) {
+    return new IOException("another backup is writing to " + store.getLocation(), cause);
+  }
+}
