@@ -8,6 +8,8 @@ import com.nimbusds.jwt.SignedJWT;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ErrorCode;
 import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.security.GeneralSecurityException;
 import java.text.ParseException;
@@ -15,9 +17,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -149,14 +154,36 @@ final class JwksKeys implements VerificationKeys {
     return keys;
   }
 
+  /**
+   * The retriever's timeouts apply to each read, so they never end a slow response. The interrupt
+   * of a virtual thread closes its socket.
+   */
+  private String fetchDocument() throws IOException {
+    FutureTask<String> fetch =
+        new FutureTask<>(
+            () ->
+                new DefaultResourceRetriever(
+                        FETCH_TIMEOUT_MILLIS, FETCH_TIMEOUT_MILLIS, MAX_DOCUMENT_BYTES)
+                    .retrieveResource(url.toURL())
+                    .getContent());
+    Thread.ofVirtual().name("jwks-fetch").start(fetch);
+    try {
+      return fetch.get(2 * FETCH_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+    } catch (ExecutionException error) {
+      throw error.getCause() instanceof IOException cause ? cause : new IOException(error);
+    } catch (TimeoutException _) {
+      throw new SocketTimeoutException("no response within " + 2 * FETCH_TIMEOUT_MILLIS + " ms");
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("the node is stopping");
+    } finally {
+      fetch.cancel(true);
+    }
+  }
+
   private void fetchKeys() {
     try {
-      String document =
-          new DefaultResourceRetriever(
-                  FETCH_TIMEOUT_MILLIS, FETCH_TIMEOUT_MILLIS, MAX_DOCUMENT_BYTES)
-              .retrieveResource(url.toURL())
-              .getContent();
-      List<SignatureKey> keys = parseKeys(document);
+      List<SignatureKey> keys = parseKeys(fetchDocument());
       List<JWK> sources = keys.stream().map(SignatureKey::source).toList();
       KeySet previous = keySet;
       boolean isKeyWithdrawn =
