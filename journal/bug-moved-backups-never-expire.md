@@ -10,9 +10,12 @@ The target gets a new ID, and its report under the old ID stays until the operat
 
 A report also replaced one at its path with which it shared a backup. That fixed the move of all backups, but [erased the report of a copy's original](bug-copy-erases-report-of-original.md), so it was undone.
 
-## Left to try
+## Why no fix is possible
 
-An ID that a move cannot omit, such as one in each backup's directory. A copy must then still get another one.
+Take a target whose backups are copied to a new volume without its ID, and a `backup run` that then finds the copy at the same path. In one history the old volume is
+destroyed. In the other it stays, unmounted or on a machine whose run is stopped. The run and the cluster see the same files and calls in both, but `null` is right
+only in the first. An ID in each backup's directory, or the host's name, changes which copies look like moves, but two alternating disks of one host still do.
+The status gives the cautious answer, and the operator's empty report is the missing fact. Release 0.3.0 answered `null` in both histories.
 
 ## Test
 

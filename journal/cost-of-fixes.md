@@ -1,0 +1,11 @@
+# What the fixes of 0.4.0 cost the main job
+
+`bin/epochsync bench workloads/shift-change.yaml --scale 0.125 --tls --server-cores 2 --server-memory-gib 4 --set duration_seconds=20` ran on one
+machine with three servers, alternately on 0.3.0 (9dab0d6d) and on the fixed code. Every run had 0 violations.
+
+| Fixed code | Its catch-up p99, s | That of 0.3.0, s | Ratio of the medians |
+| --- | --- | --- | --- |
+| afb8b1cf | 8.34, 11.70, 12.40 | 7.89, 7.37, 9.49 | 1.48 |
+
+The two slow runs of afb8b1cf waited longest for the host's processors, but their servers also used about 35% more processor time, so a real
+slowdown is possible. No fix was measured by itself, and none was undone for its speed.
