@@ -9,9 +9,8 @@ Found by an independent tester (a model). A repeated stop of the export expired 
 result in the controller afterwards. An import stores a filled patient's outcome in the directory, and a write purge of a purged patient
 goes on to the directory.
 
-What remains: a repeat of `declare-lost` says `already_lost` if the controller was down at the first attempt. A truncation or sweep whose
-first attempt got 503 after its effect reports `changed: false`. If a stop of the export reaches only some partitions and is repeated after
-a new start, it stops the others.
+A repeat of `declare-lost` says `already_lost`, which is true, if the controller was down at the first attempt and could store nothing.
+[Calls that fail between their steps](bug-interrupted-calls.md) needed a second fix.
 
 **Test.** `RepeatedCallTest`, which takes its calls from `openapi.yaml`, `LossDeclarationTest.repeatWithTheSameKeyGetsTheFirstResult`, and
 the cases `export_stop_repeated`, `calls_without_stored_result` and `call_repeat_after_patient_purge`.

@@ -10,7 +10,7 @@ that the suspension's message fills. If the directory is silent for 1 s, or 4 s 
 with or without a leader, and any copy of the suspension refuses the call.
 
 What remains: if no reachable replica has applied the suspension, the call runs, because such a node cannot tell itself from the survivor of
-a real loss. A suspension from 0.3.0 or from a backup is only in its own directory until it is repeated.
+a real loss. Suspensions from 0.3.0 and from backups needed a [second fix](bug-restored-suspension-not-shared.md).
 
 **Test.** `SuspensionIT`, and the case `suspended_administrator_during_failover`.
 

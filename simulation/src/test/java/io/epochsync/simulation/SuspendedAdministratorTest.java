@@ -2,16 +2,26 @@ package io.epochsync.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochsync.backup.archive.BackupState;
+import io.epochsync.backup.restore.Restorer;
 import io.epochsync.cluster.api.AdminCall;
 import io.epochsync.cluster.api.AdminService;
 import io.epochsync.cluster.api.ApiCalls;
 import io.epochsync.consensus.simulated.SimulatedNetwork;
 import io.epochsync.protocol.ErrorCode;
 import io.epochsync.protocol.Operations;
+import io.epochsync.simulation.cluster.ClusterShape;
+import io.epochsync.simulation.cluster.SimulatedCluster;
 import io.epochsync.simulation.cluster.SimulatedNode;
+import io.epochsync.simulation.workload.Administrator;
+import io.epochsync.simulation.workload.Choices;
 import io.epochsync.simulation.workload.DirectReader;
+import io.epochsync.simulation.workload.SimulatedBackup;
+import io.epochsync.simulation.workload.SimulatedRestore;
+import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** A suspension ends an administrator's scopes, whatever happens to its caller or directory. */
@@ -53,6 +63,34 @@ final class SuspendedAdministratorTest {
     assertThat(findRefusal(service.setSuspension(AdminCall.of(LEAVER), LEAVER, false)))
         .isEqualTo(ErrorCode.FORBIDDEN);
     assertThat(findRefusal(service.setSuspension(AdminCall.of("other"), "other", false))).isNull();
+  }
+
+  @Test
+  void suspensionsFromABackupOutlastTheLossOfTheirDirectory() throws IOException {
+    List<String> users = IntStream.range(0, 20).mapToObj(index -> LEAVER + index).toList();
+    users.forEach(user -> scenario.awaitResult(scenario.administrator.setSuspension(user, true)));
+    SimulatedCluster cluster = scenario.cluster;
+    cluster.getCheckers().disableChecks();
+    SimulatedBackup backup = new SimulatedBackup(cluster);
+    backup.restartProcess();
+    scenario.scheduler.runUntil("the backup is complete", 60_000, backup::isComplete);
+    backup.killProcess();
+    BackupState state = Restorer.selectBackup(backup.getArchive(), null);
+    cluster.replaceNodes(
+        new ClusterShape(3, 3, 1, 1 << 20, 1L << 30, Long.MAX_VALUE, 300_000), state.dataId());
+    new SimulatedRestore(
+            cluster,
+            new Administrator(cluster, cluster.getNodes()),
+            new Choices(scenario.scheduler.createRandom()))
+        .restoreBackup(backup.getArchive(), state);
+    scenario.scheduler.runFor(10_000);
+
+    cluster.getNodes().getLast().killProcess();
+
+    AdminService survivor = cluster.getNodes().getFirst().getProcess().getAdminService();
+    assertThat(users.stream().map(user -> findRefusal(survivor.authorizeOperator(user, 1_000))))
+        .containsOnly(ErrorCode.FORBIDDEN);
+    assertThat(findRefusal(survivor.authorizeOperator("operator", 1_000))).isNull();
   }
 
   private ErrorCode findRefusal(CompletableFuture<?> call) {

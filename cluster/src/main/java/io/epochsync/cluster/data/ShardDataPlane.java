@@ -45,6 +45,7 @@ import io.epochsync.cluster.data.maintenance.CheckpointScheduler;
 import io.epochsync.cluster.data.maintenance.MemoryMonitor;
 import io.epochsync.cluster.data.maintenance.Retention;
 import io.epochsync.cluster.data.maintenance.StateWarmer;
+import io.epochsync.cluster.data.maintenance.SuspensionBackfill;
 import io.epochsync.cluster.data.replica.AccessDriver;
 import io.epochsync.cluster.data.replica.CheckpointBacklog;
 import io.epochsync.cluster.data.replica.DigestChecker;
@@ -123,12 +124,14 @@ final class ShardDataPlane implements DataPlane {
           StatusJob.READ,
           Retention.TRUNCATE,
           NodeExportService.START_SNAPSHOT,
+          NodeExportService.READ_SETTING,
           Purges.READ,
           Purges.FIND_BACKUP_EXPIRY,
           PurgeListing.LIST,
           AuditTrail.LIST,
           DeviceConfirmations.LIST_PENDING,
           SweepPreparation.READ_BACKLOG,
+          SweepPreparation.COUNT_UNERASED_PURGES,
           SweepPreparation.SELECT_PURGES,
           SweepPreparation.DRAIN_OUTBOXES,
           SweepCoordinator.REQUEST_SWEEP,
@@ -309,6 +312,7 @@ final class ShardDataPlane implements DataPlane {
         .schedule();
     new DigestChecker(loop, rpc, view, replicas).schedule();
     Retention.schedule(loop, config, replicas);
+    new SuspensionBackfill(loop, view, directories, replicas).schedule();
     shortages.schedule();
   }
 

@@ -86,7 +86,7 @@ public record AuditEvent(
           case AccessOperation.ReleaseLegalHold _ -> Action.LEGAL_HOLD_RELEASED;
           case AccessOperation.SetLegalHold hold ->
               hold.isActive() ? Action.LEGAL_HOLD_PLACED : Action.LEGAL_HOLD_RELEASED;
-          case AccessOperation.RecordStatus _ ->
+          case AccessOperation.RecordStatus _, AccessOperation.ResendSuspension _ ->
               throw new IllegalArgumentException("request " + request.id() + " changes nothing");
           case AccessOperation.RevokeSharedDevice _ -> {
             device = target.id();

@@ -67,4 +67,7 @@ public sealed interface AccessOperation {
 
   /** Changes nothing, and stores {@code status} as the result of a call that has none yet. */
   record RecordStatus(AccessOutcome.Status status) implements AccessOperation {}
+
+  /** Sends the suspension of a user, if there is one, to all partitions. */
+  record ResendSuspension() implements AccessOperation {}
 }

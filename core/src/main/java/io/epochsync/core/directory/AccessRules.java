@@ -70,6 +70,8 @@ final class AccessRules {
       case AccessOperation.RevokeSharedDevice _ -> revokeSharedDevice(entry.target.id());
       case AccessOperation.SetSuspension(boolean isSuspended) ->
           isRepeat ? leaveUserUnchanged() : setSuspension(entry, isSuspended);
+      case AccessOperation.ResendSuspension _ ->
+          entry.suspendedTeams == null ? leaveUserUnchanged() : setSuspension(entry, true);
       case AccessOperation.RecordStatus(AccessOutcome.Status status) ->
           Progress.finish(AccessOutcome.of(status, 0));
       case AccessOperation.ReleaseLegalHold(long placedAtMillis) ->

@@ -50,12 +50,15 @@ public record ExportCursor(
     static final Key FIRST = new Key("", "", 0, 0);
   }
 
-  /** Returns the start of a snapshot of {@code state}, whose export must be enabled. */
+  /**
+   * Returns the start of a snapshot of {@code state}. If its export is stopped, the cursor precedes
+   * the horizon, so it stays expired after a later start.
+   */
   public static ExportCursor startSnapshot(int stream, Partition state) {
     return new ExportCursor(
         stream,
         state.getTimelinePosition(),
-        state.getExportLog().getHead(),
+        state.getExportLog().getHead() - (state.getExportLog().isEnabled() ? 0 : 1),
         state.getAuditLog().getEntryCount(),
         Phase.PATIENTS,
         Key.FIRST);

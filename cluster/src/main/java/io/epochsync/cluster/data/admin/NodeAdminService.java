@@ -284,12 +284,12 @@ public final class NodeAdminService implements AdminService {
 
   @Override
   public CompletableFuture<Long> startErasureSweep(AdminCall call) {
-    return runOnLoop(() -> keys.runOnce(call, purges::startSweep));
+    return runOnLoop(() -> keys.runOnce(call, () -> countAndSweep(call)));
   }
 
   @Override
   public CompletableFuture<Boolean> truncateFeeds(AdminCall call, long beforeMillis) {
-    return runOnLoop(() -> keys.decideOnce(call, () -> truncatePartitions(call, beforeMillis)));
+    return runOnLoop(() -> keys.decideOnce(call, () -> predictAndTruncate(call, beforeMillis)));
   }
 
   @Override
@@ -343,7 +343,29 @@ public final class NodeAdminService implements AdminService {
         .thenApply(LateNoteCheck.Setting::isEnabled);
   }
 
-  private CompletableFuture<Boolean> truncatePartitions(AdminCall call, long beforeMillis) {
+  /** The count is stored first, because the sweep of a failed attempt can erase the purges. */
+  private CompletableFuture<Long> countAndSweep(AdminCall call) {
+    return keys.runOnce(call.createPart(0), purges::countUnerasedPurges)
+        .thenCompose(
+            count -> {
+              call.requireRemainingMillis(loop.getWallMillis());
+              return purges.startSweep().thenApply(_ -> count);
+            });
+  }
+
+  /**
+   * The stored prediction is the result of a repeat whose first attempt failed after its effect.
+   */
+  private CompletableFuture<Boolean> predictAndTruncate(AdminCall call, long beforeMillis) {
+    return keys.decideOnce(call.createPart(0), () -> truncatePartitions(call, beforeMillis, true))
+        .thenCompose(
+            isPredicted ->
+                truncatePartitions(call, beforeMillis, false)
+                    .thenApply(hasDropped -> isPredicted || hasDropped));
+  }
+
+  private CompletableFuture<Boolean> truncatePartitions(
+      AdminCall call, long beforeMillis, boolean isDryRun) {
     return Futures.callAll(
             router.listPartitions(),
             partition ->
@@ -351,7 +373,8 @@ public final class NodeAdminService implements AdminService {
                     call,
                     partition,
                     Retention.TRUNCATE,
-                    deadline -> new Retention.Request(Math.max(0, beforeMillis), deadline)))
+                    deadline ->
+                        new Retention.Request(Math.max(0, beforeMillis), isDryRun, deadline)))
         .thenApply(answers -> answers.stream().anyMatch(Retention.Answer::hasDroppedChanges));
   }
 

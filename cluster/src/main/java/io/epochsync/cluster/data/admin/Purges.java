@@ -330,22 +330,23 @@ public final class Purges {
                     .toList());
   }
 
+  CompletableFuture<Long> countUnerasedPurges() {
+    return router
+        .callAllLeaders(SweepPreparation.COUNT_UNERASED_PURGES, PartitionCall.EMPTY)
+        .thenApply(counts -> counts.stream().mapToLong(Long::longValue).sum());
+  }
+
   /** Marks the purges first, so that a coordinator that takes over resumes the sweep. */
-  CompletableFuture<Long> startSweep() {
+  CompletableFuture<Void> startSweep() {
     return router
         .callAllLeaders(SweepPreparation.SELECT_PURGES, PartitionCall.EMPTY)
         .thenCompose(
-            selections ->
-                router
-                    .callLeader(
-                        SweepCoordinator.PARTITION,
-                        SweepCoordinator.REQUEST_SWEEP,
-                        PartitionCall.EMPTY)
-                    .thenApply(
-                        _ ->
-                            selections.stream()
-                                .mapToLong(SweepPreparation.Selection::unerasedCount)
-                                .sum()));
+            _ ->
+                router.callLeader(
+                    SweepCoordinator.PARTITION,
+                    SweepCoordinator.REQUEST_SWEEP,
+                    PartitionCall.EMPTY))
+        .thenAccept(_ -> {});
   }
 
   private CompletableFuture<List<Integer>> listPendingNodes(Purge purge) {

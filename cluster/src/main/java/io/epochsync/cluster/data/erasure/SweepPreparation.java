@@ -39,6 +39,13 @@ public final class SweepPreparation {
           Backlog.class,
           (state, _) -> readBacklog(state.getDirectory().getPurgeLedger()));
 
+  public static final PartitionCall<PartitionCall.Empty, Long> COUNT_UNERASED_PURGES =
+      PartitionCall.createQuery(
+          RpcTypes.COUNT_UNERASED_PURGES,
+          PartitionCall.Empty.class,
+          Long.class,
+          (state, _) -> (long) state.getDirectory().getPurgeLedger().getUnerasedPurges().size());
+
   public static final PartitionCall<PartitionCall.Empty, Selection> SELECT_PURGES =
       PartitionCall.create(
           RpcTypes.SELECT_PURGES,

@@ -40,6 +40,16 @@ public final class NodeExportService implements ExportService {
                   .thenApply(
                       _ -> ExportCursor.startSnapshot(replica.partition, replica.getState())));
 
+  public static final PartitionCall<PartitionCall.Empty, Command.SetExport> READ_SETTING =
+      PartitionCall.createQuery(
+          RpcTypes.READ_EXPORT_SETTING,
+          PartitionCall.Empty.class,
+          Command.SetExport.class,
+          (state, _) -> new Command.SetExport(state.getExportLog().isEnabled()));
+
+  /** Each start and stop commits here first, which orders them. */
+  private static final int ORDERING_PARTITION = 0;
+
   private final EventLoop loop;
   private final ClusterView view;
   private final Hashes hashes;
@@ -132,13 +142,22 @@ public final class NodeExportService implements ExportService {
     return new StreamStart(cursor.encode(), router.getReplicaUrls(cursor.stream()));
   }
 
-  private CompletableFuture<Void> commitEverywhere(AdminCall call, Command.Setting setting) {
+  /** The repeat of an unfinished call ends without effect if a later call has reversed it. */
+  private CompletableFuture<Void> commitEverywhere(AdminCall call, Command.SetExport setting) {
     if (view.isAwaitingRestore()) {
       throw OriginRecord.createUnfinishedError();
     }
-    return Futures.callAll(
-            router.listPartitions(),
-            partition -> adminRouter.executeOnce(call, hashes, partition, setting))
+    return adminRouter
+        .executeOnce(call, hashes, ORDERING_PARTITION, setting)
+        .thenCompose(_ -> router.callLeader(ORDERING_PARTITION, READ_SETTING, PartitionCall.EMPTY))
+        .thenCompose(
+            current ->
+                Futures.callAll(
+                    router.listPartitions().stream()
+                        .filter(partition -> partition != ORDERING_PARTITION)
+                        .filter(_ -> current.equals(setting))
+                        .toList(),
+                    partition -> adminRouter.executeOnce(call, hashes, partition, setting)))
         .thenAccept(_ -> {});
   }
 }

@@ -27,14 +27,12 @@ import java.util.function.ToLongFunction;
 public final class Retention {
   public static final PartitionCall<Request, Answer> TRUNCATE =
       PartitionCall.create(
-          RpcTypes.TRUNCATE_FEEDS,
-          Request.class,
-          Answer.class,
-          (replica, request) -> truncateFeeds(replica, request.beforeMillis, request.deadline));
+          RpcTypes.TRUNCATE_FEEDS, Request.class, Answer.class, Retention::truncateFeeds);
 
   private static final long INTERVAL_MILLIS = 600_000;
 
-  public record Request(long beforeMillis, CommandDeadline deadline) {}
+  /** With {@code isDryRun}, the answer says whether changes would be dropped. */
+  public record Request(long beforeMillis, boolean isDryRun, CommandDeadline deadline) {}
 
   public record Answer(boolean hasDroppedChanges) {}
 
@@ -56,7 +54,10 @@ public final class Retention {
           Futures.onComplete(
               loop,
               Futures.callAll(
-                  leaders, replica -> truncateFeeds(replica, beforeMillis, CommandDeadline.NONE)),
+                  leaders,
+                  replica ->
+                      truncateFeeds(
+                          replica, new Request(beforeMillis, false, CommandDeadline.NONE))),
               _ -> schedule(loop, config, replicas),
               _ -> schedule(loop, config, replicas));
         });
@@ -64,7 +65,7 @@ public final class Retention {
 
   /** The leader turns the time into offsets, so that applying the commands reads no block. */
   private static CompletableFuture<Answer> truncateFeeds(
-      PartitionReplica replica, long beforeMillis, CommandDeadline deadline) {
+      PartitionReplica replica, Request request) {
     CommandQueue commands = replica.getLeadership().commands;
     return replica
         .getGroup()
@@ -72,18 +73,18 @@ public final class Retention {
         .thenCompose(
             _ ->
                 Futures.callAll(
-                    listLogs(replica.getState(), beforeMillis),
+                    listLogs(replica.getState(), request.beforeMillis),
                     log ->
                         replica
                             .store
                             .runJob(EventLoop.Priority.BULK_READ, log.search::applyAsLong)
                             .thenCompose(
                                 offset ->
-                                    offset > log.horizon.getAsLong()
+                                    offset > log.horizon.getAsLong() && !request.isDryRun
                                         ? commands
-                                            .commit(log.truncation.apply(offset), deadline)
+                                            .commit(log.truncation.apply(offset), request.deadline)
                                             .thenApply(_ -> true)
-                                        : completedFuture(false))))
+                                        : completedFuture(offset > log.horizon.getAsLong()))))
         .thenApply(truncated -> new Answer(truncated.contains(true)));
   }
 

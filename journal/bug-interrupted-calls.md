@@ -1,0 +1,15 @@
+# Calls that failed between their steps gave wrong results when they were repeated
+
+A developer (a model) found these as the remainder of [T105](bug-repeated-calls.md), by abandoning each call before each of its steps.
+
+| Call | Result of the repeat | Fix |
+| --- | --- | --- |
+| A stop of the export that reached some partitions, then a new start | 200, and only the other streams stopped | Starts and stops commit in partition 0 first, and go on only if its setting is still theirs. |
+| A truncation | `changed: false` | A dry run predicts the result, which is stored before the effect. |
+| A sweep | A count of 0 purges | The count is stored before the effect. |
+
+**Wrong guess.** Storing the sweep's count between marking the purges and calling the coordinator was too late: the marks alone start it.
+
+**Test.** `InterruptedCallTest`.
+
+**Cost.** One more round to all partitions for each call, and two more commits for a truncation or sweep with a key. Speed was not measured.
