@@ -17,6 +17,12 @@ public final class RpcTypes {
   /** Succeeds when the receiver has stored all that the controller had committed. */
   public static final int SYNCHRONIZE_CACHE = 23;
 
+  /** Closes the receiver to tablets, for the {@code HistoryLoss} in the request. */
+  public static final int REPORT_LOSS = 27;
+
+  /** Returns whether the receiver runs on copied files that no check has accepted. */
+  public static final int READ_COPY_STATUS = 28;
+
   // Writes, access changes and the fence.
   public static final int EXECUTE_COMMAND = 32;
   public static final int RUN_ACCESS_OPERATION = 33;
@@ -40,6 +46,7 @@ public final class RpcTypes {
   public static final int FIND_DIVERGENCES = 60;
   public static final int FIND_DISCARDED_WRITE = 61;
   public static final int FIND_RESTORED_VERSIONS = 63;
+  public static final int EXCHANGE_SEQUENCES = 170;
 
   // Erasure and reports.
   public static final int READ_PURGE_BACKLOG = 64;
