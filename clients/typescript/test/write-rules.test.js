@@ -6,7 +6,9 @@ import { cpSync, renameSync, rmSync } from 'node:fs';
 import { it } from 'node:test';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { TestCluster, waitUntil } from './support/cluster.js';
-import { createTemporaryDirectory, findTextInFiles } from './support/files.js';
+import { createTemporaryDirectory } from './support/files.js';
+import { listValues } from './write-rules/chart.js';
+import { findValuesInFiles } from './write-rules/file-search.js';
 import { JavaProcess } from './write-rules/java-process.js';
 import { Scenario } from './write-rules/scenario.js';
 
@@ -94,11 +96,20 @@ async function runScenarios(scenarios, cluster) {
   await runPhase(scenarios, (scenario) => scenario.finish());
   await waitUntilPurgesAreErased(cluster);
   await cluster.stop();
+  const pathsByValue = findValuesInFiles(
+    cluster.directory,
+    scenarios.flatMap(({ ward }) => ward.listAllValues()),
+  );
   await runPhase(scenarios, ({ ward, report }) => {
-    const match = findTextInFiles(cluster.directory, ward.listPurgedValues());
-    if (match) {
-      report.addViolation('erased_files', `purged text ${match}`);
+    for (const value of ward.listPurgedValues().filter((value) => pathsByValue.has(value))) {
+      report.addViolation('erased_files', `purged text ${value} in ${pathsByValue.get(value)}`);
     }
+    const liveValues = ward.charts.flatMap((chart) => listValues(chart.computeRecords()));
+    assert.deepEqual(
+      liveValues.filter((value) => !pathsByValue.has(value)),
+      [],
+      "values of charts that the search does not find in the nodes' files",
+    );
   });
 }
 

@@ -179,7 +179,6 @@ export class Nurse {
       seenWrites,
       queuedWrites,
       isBaseSuspect,
-      accessChangeCount: tablet.syncedAccessChangeCount,
     };
     this.ward.addWrite(write);
     // The application shows a save in each open form of the patient.

@@ -1,8 +1,8 @@
 import { mkdirSync } from 'node:fs';
 import { join } from 'node:path';
 import { isDeepStrictEqual } from 'node:util';
-import { findTextInFiles } from '../support/files.js';
 import { listDependencies, listValues } from './chart.js';
+import { findValuesInFiles } from './file-search.js';
 import { ALL_CALLS, Proxy } from './proxy.js';
 
 const SYNC_TIMEOUT_MILLIS = 60_000;
@@ -27,6 +27,8 @@ export class Tablet {
   isCopySuspect = false;
   /** The number of access changes that its last complete sync has delivered. */
   syncedAccessChangeCount = 0;
+  /** The charts that its last complete sync has delivered, in the current history. */
+  #syncedCharts = [];
 
   constructor(ward, name, application, owner) {
     Object.assign(this, { ward, name, application, owner, report: ward.report });
@@ -180,6 +182,10 @@ export class Tablet {
     await this.ward.addPushResults(this, await this.proxy.disconnect());
   }
 
+  recordRestore() {
+    this.#syncedCharts = [];
+  }
+
   #listOwnWrites() {
     return this.ward.writes.filter(({ tablet }) => tablet === this);
   }
@@ -255,10 +261,9 @@ export class Tablet {
       ) {
         return chart.patient;
       }
-      // Only a push or a status call tells a tablet that its own text is in a record that it never had.
       const record = [...chart.purgedRecords].find((record) =>
-        Object.values(screen?.[record] ?? {}).some(
-          (value) => this.ward.findAuthoringWrite(value).tablet !== this,
+        Object.values(screen?.[record] ?? {}).some((value) =>
+          this.#mustPullHide(this.ward.findAuthoringWrite(value), record),
         ),
       );
       if (record) {
@@ -268,7 +273,21 @@ export class Tablet {
     return undefined;
   }
 
+  /**
+   * Returns whether a pull names the purge of `record` after `write` was saved. Otherwise only a push
+   * or a status call can tell this tablet that its own text is purged, because a state names no purge.
+   */
+  #mustPullHide(write, record) {
+    const mayGetState =
+      this.syncedAccessChangeCount !== this.ward.accessChangeCount ||
+      !this.#syncedCharts.includes(write.chart);
+    return write.tablet !== this || !(mayGetState || write.earlierPurges.has(record));
+  }
+
   async #checkCurrentState() {
+    this.#syncedCharts = this.ward.charts.filter(({ teams }) =>
+      this.ward.hasAccess(this.owner, teams),
+    );
     this.isCopySuspect = this.ward.isRestorePending;
     this.syncedAccessChangeCount = this.ward.accessChangeCount;
     this.#listOwnWrites().forEach((write) => (write.awaitsReplay = false));
@@ -300,15 +319,14 @@ export class Tablet {
       }
     }
     this.#checkFiles(this.ward.listPurgedValues(), 'purged');
-    if (findTextInFiles(this.directory, this.ward.listAllValues())) {
+    if (findValuesInFiles(this.directory, this.ward.listAllValues()).size > 0) {
       this.report.countEvent('text found in a store');
     }
   }
 
   #checkFiles(values, cause) {
-    const match = findTextInFiles(this.directory, values);
-    if (match) {
-      this.report.addViolation('erased_files', `${cause} text ${match}`);
+    for (const [value, path] of findValuesInFiles(this.directory, values)) {
+      this.report.addViolation('erased_files', `${cause} text ${value} in ${path}`);
     }
   }
 

@@ -37,7 +37,9 @@ export class Ward {
   }
 
   createValue(writeName) {
-    return `${writeName}:${this.random.nextHex()}`;
+    // A block stores each word and the digits apart, so only letters can be found in a file.
+    const letters = this.random.nextHex().replace(/\d/g, (digit) => 'ghijklmnop'[digit]);
+    return `${writeName}:${letters}`;
   }
 
   createToken({ user, device }) {
@@ -107,6 +109,7 @@ export class Ward {
   }
 
   addWrite(write) {
+    write.earlierPurges = new Set(write.chart.purgedRecords);
     this.writes.push(write);
   }
 
@@ -175,6 +178,10 @@ export class Ward {
     for (const chart of charts) {
       await this.checkChart(chart);
     }
+    // A tablet that connects without access to a patient erases its answered writes to it.
+    for (const write of this.writes.filter((write) => write.tablet === tablet && write.outcome)) {
+      write.hasLeftTablet ||= !this.hasAccess(tablet.owner, write.chart.teams);
+    }
   }
 
   /** @param isVersionUnknown whether an import or a purge has set the version */
@@ -225,18 +232,13 @@ export class Ward {
     this.tablets.forEach((tablet) => (tablet.isCopySuspect = true));
   }
 
-  /** Returns to the backup. A write that the server had only afterwards is replayed, unless its tablet may have lost it. */
+  /** Returns to the backup. A write that the server had only afterwards is replayed, unless it has left its tablet. */
   async recordRestore() {
     this.report.addStep('RESTORE');
     for (const [index, write] of this.writes.entries()) {
       const { outcome, isPurged } = this.#backup.writes[index] ?? {};
       const isLost = !outcome && write.outcome !== undefined;
-      write.mayBeLost ||=
-        isLost &&
-        (!this.isRestoreDeclared ||
-          write.hasLeftTablet ||
-          !this.hasAccess(write.tablet.owner, write.chart.teams) ||
-          write.accessChangeCount !== this.accessChangeCount);
+      write.mayBeLost ||= isLost && write.hasLeftTablet;
       write.awaitsReplay = isLost;
       write.mayBeUnconfirmed =
         write.outcome !== 'applied' || write.wasHeld || (await write.tablet?.isQueued(write));
@@ -254,6 +256,7 @@ export class Ward {
         chart.version !== saved.version || (chart.teams && !(await this.#readChart(chart)));
       await this.checkChart(Object.assign(chart, saved));
     }
+    this.tablets.forEach((tablet) => tablet.recordRestore());
     this.#backup = undefined;
   }
 
