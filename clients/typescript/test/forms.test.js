@@ -103,7 +103,11 @@ it('lets the notes before an admission create its patient', async (context) => {
 });
 
 it('pushes an acknowledged write that a pull lacks once more, and then stops showing it', async (context) => {
-  const { handlers, mutations } = createHandlers();
+  const { handlers, mutations } = createHandlers(() => ({
+    status: 'applied',
+    version: 9,
+    duplicate: mutations.length > 1,
+  }));
   const client = await openClient(context, handlers);
   await client.sync();
   const expected = (await client.getPatient(PATIENT)).records;

@@ -15,7 +15,7 @@ export interface QueuedMutation extends Mutation {
   readonly purgedRecords?: readonly string[];
   /** Whether `operations` is empty because the device has no copy of the patient of a held or discarded write. */
   readonly isTextErased?: boolean;
-  /** @internal Whether it was acknowledged, and then queued again after a restore. */
+  /** @internal Whether it was acknowledged, and then queued again. An answer that is no duplicate resets it. */
   readonly wasReplayed?: boolean;
   /** @internal When a copy included it. It stays set while such a mutation is queued again. */
   readonly retainedAtMillis?: number | undefined;

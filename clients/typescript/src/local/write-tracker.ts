@@ -161,6 +161,8 @@ export class WriteTracker {
         ownsVersion,
         needsReview: false,
         retainedAtMillis: undefined,
+        // Unless it is a duplicate, the server had lost it, and can lose it in a further restore.
+        wasReplayed: mutation.wasReplayed === true && result.duplicate === true,
       };
       this.reconcileMutation(this.resolveMutation(answered, result), false, result);
       return true;

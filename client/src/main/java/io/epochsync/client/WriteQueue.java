@@ -144,6 +144,7 @@ final class WriteQueue {
                 // A purge during the push may have resolved the write.
                 LocalWrite write = store.getWrites().getWrite(sequence);
                 if (write != null && write.isQueued()) {
+                  replayer.recordResult(write, result);
                   boolean ownsVersion = pushes.ownsVersion(sequence, result);
                   replaceWrite(
                       write,

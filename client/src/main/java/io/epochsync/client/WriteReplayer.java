@@ -62,6 +62,13 @@ final class WriteReplayer {
     return !wasReplayed(write) && ageMillis < KEY_RETENTION_MILLIS;
   }
 
+  /** Unless {@code result} is a duplicate, a further restore can lose {@code write} again. */
+  void recordResult(LocalWrite write, MutationResult result) {
+    if (!result.duplicate()) {
+      context.store.runAfterCommit(() -> replayedKeys.remove(write.mutation().key()));
+    }
+  }
+
   boolean wasReplayed(LocalWrite write) {
     return replayedKeys.contains(write.mutation().key());
   }
