@@ -256,6 +256,7 @@
                         <allowedImport>io.epochsync.backup.**</allowedImport>
                         <allowedImport>io.epochsync.protocol.**</allowedImport>
                         <allowedImport>io.epochsync.core.**</allowedImport>
+                        <allowedImport>io.epochsync.storage.DurableFiles</allowedImport>
                       </allowedImports>
                     </group>
                     <group>

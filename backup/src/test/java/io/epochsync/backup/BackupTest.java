@@ -17,6 +17,7 @@ import io.epochsync.core.export.BackupCatalog;
 import io.epochsync.core.recovery.ClusterManifest;
 import io.epochsync.core.testing.Conditions;
 import io.epochsync.core.testing.MarkerScanner;
+import io.epochsync.core.testing.SyncRecorder;
 import io.epochsync.core.testing.TestCluster;
 import io.epochsync.protocol.ByteWriter;
 import java.io.IOException;
@@ -310,6 +311,18 @@ final class BackupTest {
 
     assertThatThrownBy(() -> archive.appendSegment(next, null, new ByteWriter()))
         .hasMessageContaining("is another backup writing");
+  }
+
+  @Test
+  void syncsTheEntriesOfANewTargetAndOfADeletedBackup() throws Exception {
+    Path root = directory.resolve("volume/target");
+    FileStore store = FileStore.open(root.toString());
+
+    assertThat(SyncRecorder.listSyncedPaths(() -> store.lockForWriting().close()))
+        .contains(directory, root.getParent());
+    store.createFile("backup/segment", new byte[1]);
+    assertThat(SyncRecorder.listSyncedPaths(() -> store.deleteFiles("backup", List.of("segment"))))
+        .contains(root);
   }
 
   @Test

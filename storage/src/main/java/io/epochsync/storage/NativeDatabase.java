@@ -3,7 +3,6 @@ package io.epochsync.storage;
 import io.epochsync.core.store.CorruptStoreException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
@@ -57,7 +56,7 @@ final class NativeDatabase implements AutoCloseable {
   static NativeDatabase open(Path directory) {
     NativeLibrary.load();
     try {
-      Files.createDirectories(directory);
+      DurableFiles.createDirectories(directory);
     } catch (IOException e) {
       throw new UncheckedIOException("cannot create the store directory " + directory, e);
     }
@@ -159,8 +158,8 @@ final class NativeDatabase implements AutoCloseable {
       sleepBeforeRetry();
       runUntilSpaceIsAvailable(NativeDatabase::deleteObsoleteFiles);
     }
-    try (var channel = FileChannel.open(directory)) {
-      channel.force(true); // Otherwise a power loss could undo the deletions.
+    try {
+      DurableFiles.syncDirectory(directory); // Otherwise a power loss could undo the deletions.
     } catch (IOException e) {
       throw new UncheckedIOException("cannot sync the store directory " + directory, e);
     }

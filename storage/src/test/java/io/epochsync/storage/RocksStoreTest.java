@@ -12,6 +12,7 @@ import io.epochsync.core.store.RowChunk;
 import io.epochsync.core.store.Store;
 import io.epochsync.core.store.StoreContract;
 import io.epochsync.core.store.StoreProvider;
+import io.epochsync.core.testing.SyncRecorder;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -62,6 +63,14 @@ class RocksStoreTest extends StoreContract {
       }
     }
     return false;
+  }
+
+  @Test
+  void syncsTheEntryOfANewDirectory(@TempDir Path parent) throws Exception {
+    assertThat(
+            SyncRecorder.listSyncedPaths(
+                () -> RocksStoreProvider.open(parent.resolve("data/store")).close()))
+        .contains(parent, parent.resolve("data"));
   }
 
   @Test

@@ -2,6 +2,7 @@ package io.epochsync.backup.archive;
 
 import static java.util.Objects.requireNonNull;
 
+import io.epochsync.storage.DurableFiles;
 import java.io.IOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
@@ -25,7 +26,7 @@ record DirectoryStore(Path root) implements FileStore {
   public void replaceFile(String name, byte[] content) throws IOException {
     Path file = root.resolve(name);
     Files.move(writeTemporaryFile(file, content), file, StandardCopyOption.ATOMIC_MOVE);
-    syncDirectory(requireNonNull(file.getParent()));
+    DurableFiles.syncEntry(file);
   }
 
   @Override
@@ -38,7 +39,7 @@ record DirectoryStore(Path root) implements FileStore {
     } finally {
       Files.deleteIfExists(temporary);
     }
-    syncDirectory(requireNonNull(file.getParent()));
+    DurableFiles.syncEntry(file);
   }
 
   @Override
@@ -58,7 +59,8 @@ record DirectoryStore(Path root) implements FileStore {
   @Override
   public WriterLock lockForWriting() throws IOException {
     return FileLocks.lockFile(
-            Files.createDirectories(root).resolve(".lock"), "another backup is writing to " + root)
+            DurableFiles.createDirectories(root).resolve(".lock"),
+            "another backup is writing to " + root)
         ::close;
   }
 
@@ -83,15 +85,14 @@ record DirectoryStore(Path root) implements FileStore {
     }
     if (listFiles(directory).isEmpty()) {
       Files.deleteIfExists(root.resolve(directory));
+      DurableFiles.syncDirectory(root);
+    } else {
+      DurableFiles.syncDirectory(root.resolve(directory));
     }
   }
 
   private Path writeTemporaryFile(Path file, byte[] content) throws IOException {
-    Path directory = requireNonNull(file.getParent());
-    if (!Files.isDirectory(directory)) {
-      Files.createDirectories(directory);
-      syncDirectory(root);
-    }
+    Path directory = DurableFiles.createDirectories(requireNonNull(file.getParent()));
     Path temporary = Files.createTempFile(directory, "unfinished", ".tmp");
     try (FileChannel channel = FileChannel.open(temporary, StandardOpenOption.WRITE)) {
       Channels.newOutputStream(channel).write(content);
@@ -100,12 +101,6 @@ record DirectoryStore(Path root) implements FileStore {
     } catch (IOException e) {
       Files.delete(temporary);
       throw new IOException("cannot write " + file + ": " + e.getMessage(), e);
-    }
-  }
-
-  private static void syncDirectory(Path directory) throws IOException {
-    try (FileChannel channel = FileChannel.open(directory)) {
-      channel.force(true);
     }
   }
 }

@@ -14,6 +14,7 @@ import io.epochsync.core.export.ExportRecord;
 import io.epochsync.core.recovery.ClusterManifest;
 import io.epochsync.server.json.AuditDocuments;
 import io.epochsync.server.json.Documents;
+import io.epochsync.storage.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -49,6 +50,7 @@ public final class BackupCommand {
     Files.createFile(
         file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
     Files.writeString(file, BackupKey.generateText() + "\n", StandardOpenOption.SYNC);
+    DurableFiles.syncEntry(file);
   }
 
   @Command(

@@ -2,6 +2,7 @@ package io.epochsync.cli.admin;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamWriteFeature;
+import io.epochsync.storage.DurableFiles;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -44,7 +45,7 @@ record ExportCheckpoint(
     }
   }
 
-  /** Replaces {@code file} atomically. */
+  /** Replaces {@code file} atomically and durably. */
   void write(Path file) throws IOException {
     Path temporary = file.resolveSibling(file.getFileName() + ".tmp");
     try (FileOutputStream stream = new FileOutputStream(temporary.toFile())) {
@@ -52,5 +53,6 @@ record ExportCheckpoint(
       stream.getFD().sync();
     }
     Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
+    DurableFiles.syncEntry(file);
   }
 }

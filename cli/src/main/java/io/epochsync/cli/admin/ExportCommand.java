@@ -1,6 +1,7 @@
 package io.epochsync.cli.admin;
 
 import io.epochsync.backup.archive.FileLocks;
+import io.epochsync.storage.DurableFiles;
 import java.io.BufferedOutputStream;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
@@ -80,6 +81,10 @@ public final class ExportCommand implements Callable<Integer> {
     if (file != null && !isContinued && file.size() > 0) {
       throw new IOException(
           outputFile + " is not empty, and " + checkpointFile + " does not continue it");
+    }
+    if (file != null) {
+      // A checkpoint that outlived the file would take its loss for a rotation.
+      DurableFiles.syncEntry(outputFile);
     }
     Output output = new Output(spec.commandLine().getOut(), spec.commandLine().getErr(), false);
     try (ClusterOptions options = cluster) {

@@ -8,6 +8,7 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import io.epochsync.cli.Main;
 import io.epochsync.core.recovery.ExportCursor;
+import io.epochsync.core.testing.SyncRecorder;
 import io.epochsync.core.testing.TestCluster;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -83,6 +84,13 @@ final class ExportCommandTest {
     assertThat(runExport("out")).as("%s", errorOutput).isZero();
 
     assertThat(readLines()).containsExactly(state, unchanged, changes.getFirst(), access, purge);
+  }
+
+  @Test
+  void syncsTheEntryOfItsFileBeforeThatOfACheckpoint() throws Exception {
+    List<Path> paths = SyncRecorder.listSyncedPaths(() -> assertThat(runExport("out")).isZero());
+
+    assertThat(paths).containsSubsequence(directory, directory.resolve("out"), directory);
   }
 
   @Test
