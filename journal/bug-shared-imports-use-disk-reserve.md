@@ -1,12 +1,17 @@
-# Open: imports into shared patients use up the disk reserve
+# Imports into shared patients used up the disk reserve
 
 Found by an independent tester (a model). Eight concurrent imports of 7.2 MB, each into a patient of 64 teams, filled disks of
 1,200 MiB to below 256 MiB. Revokes then got 503.
 
-- **Cause.** From the code. Admission counts a write once, but each team stores it in an outbox, a log and its own rows. Committed
-  messages are delivered during a shortage.
-- **Rejected.** Refusing deliveries during a shortage, because revokes follow the mirrored writes in the same outboxes.
-- **To try.** Reserve the write's size times its teams at admission, against the free disk that the mirrors' nodes report, until the
-  outboxes are trimmed. No fix has been attempted.
-- **Test.** `cases/memory/shared_imports_use_revoke_reserve`, which is expected to fail. It checks the free space itself, because
-  the tester's single revoke succeeded in one of two further runs.
+- **Cause.** Admission counted a write once, but each team stores it in a log and in its own rows, and committed messages are
+  delivered during a shortage.
+- **Fix.** Nodes announce their free space. `CopyAdmission` reserves the copies of a push, import or release before it is logged, until
+  they are delivered, and otherwise refuses it.
+- **Same mistake.** A release ignored the shortage, and now gets 503. A reassignment copies a patient whose size the directory does not
+  know, so a handoff above 4 MiB in total waits at its source while it does not fit.
+- **Rejected.** Refusing deliveries during a shortage, because revokes follow the mirrored writes in the same outboxes. A reservation
+  by RPC, which would add a round trip to each write to a shared patient.
+- **Tests.** `CopyAdmissionTest`, `cases/memory/shared_imports_use_revoke_reserve`.
+- **Cost.** Two small messages a second between any two nodes. A node may use only its share of a disk's space, so a write is refused
+  earlier than necessary. The patient of a waiting handoff takes no writes or purges. Speed was not measured.
+- **Left.** Handoffs of up to 4 MiB never wait, because they remove access. Very many of them can still fill a disk.

@@ -123,7 +123,7 @@ public final class Node implements AutoCloseable {
     NodeRuntime runtime = createRuntime(clusterConfig, tls == null ? null : tls::getPeerTls);
     DataPlaneConfig dataConfig =
         DataPlaneConfig.createDefault(memory)
-            .withLimits(config.limits().getQuotas(), monitor::findShortage)
+            .withLimits(config.limits().getQuotas(), monitor::findShortage, monitor::findDiskSpace)
             .withRetentionMillis(TimeUnit.HOURS.toMillis(config.cluster().retentionHours()));
     ClusterNode clusterNode =
         ClusterNode.start(

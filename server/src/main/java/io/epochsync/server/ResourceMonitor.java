@@ -1,6 +1,7 @@
 package io.epochsync.server;
 
 import io.epochsync.cluster.MemoryPool;
+import io.epochsync.cluster.data.DiskSpace;
 import io.epochsync.cluster.data.Shortage;
 import io.epochsync.consensus.ConsensusConfig;
 import io.micrometer.core.instrument.Gauge;
@@ -28,6 +29,7 @@ final class ResourceMonitor {
 
   private final long minFreeDiskBytes;
   private final Map<String, Shortage> shortagesByResource = new ConcurrentSkipListMap<>();
+  private volatile @Nullable DiskSpace diskSpace;
   private long fullCollectionCount;
   private boolean isHeapExhausted;
 
@@ -73,6 +75,11 @@ final class ResourceMonitor {
     return shortagesByResource.values().stream().findFirst();
   }
 
+  /** Returns the space of the latest sample. */
+  Optional<DiskSpace> findDiskSpace() {
+    return Optional.ofNullable(diskSpace);
+  }
+
   void recordSample(Sample sample) {
     // Only a full collection shows that a large old generation is not garbage.
     isHeapExhausted =
@@ -80,11 +87,13 @@ final class ResourceMonitor {
             && (isHeapExhausted || sample.fullCollectionCount > fullCollectionCount);
     fullCollectionCount = sample.fullCollectionCount;
     updateShortage(MEMORY, Shortage.Kind.MEMORY, findMemoryShortage(sample));
+    long reserveBytes =
+        Math.min(
+            minFreeDiskBytes, (minFreeDiskBytes + ConsensusConfig.DEFAULT.minFreeDiskBytes()) / 2);
+    diskSpace = new DiskSpace(sample.freeDiskBytes, reserveBytes);
     updateShortage(
         DISK,
-        sample.freeDiskBytes < (minFreeDiskBytes + ConsensusConfig.DEFAULT.minFreeDiskBytes()) / 2
-            ? Shortage.Kind.DISK_RESERVE
-            : Shortage.Kind.DISK,
+        sample.freeDiskBytes < reserveBytes ? Shortage.Kind.DISK_RESERVE : Shortage.Kind.DISK,
         sample.freeDiskBytes < minFreeDiskBytes
             ? (sample.freeDiskBytes >> 20)
                 + " MiB are free, and limits.minFreeDiskMegabytes is "

@@ -23,7 +23,8 @@ public record DataPlaneConfig(
     MemoryPool memory,
     ContentSizes contentSizes,
     Quotas quotas,
-    Supplier<Optional<Shortage>> shortage) {
+    Supplier<Optional<Shortage>> shortage,
+    DiskPool disk) {
   /** The limits of the {@link DeviceQuota}s. */
   public record Quotas(int createdPatientCount, int heldWriteCount) {
     public static final Quotas DEFAULT = new Quotas(10_000, 50_000);
@@ -38,7 +39,8 @@ public record DataPlaneConfig(
         memory,
         ContentSizes.DEFAULT,
         Quotas.DEFAULT,
-        Optional::empty);
+        Optional::empty,
+        new DiskPool(Optional::empty));
   }
 
   /** Returns the settings of one of {@code shardCount} shards. */
@@ -50,20 +52,24 @@ public record DataPlaneConfig(
         memory.createSlice(shardCount),
         contentSizes,
         quotas,
-        shortage);
+        shortage,
+        disk);
   }
 
   public DataPlaneConfig withRetentionMillis(long millis) {
     return new DataPlaneConfig(
-        leaseMillis, requestTimeoutMillis, millis, memory, contentSizes, quotas, shortage);
+        leaseMillis, requestTimeoutMillis, millis, memory, contentSizes, quotas, shortage, disk);
   }
 
   public DataPlaneConfig withContentSizes(ContentSizes sizes) {
     return new DataPlaneConfig(
-        leaseMillis, requestTimeoutMillis, retentionMillis, memory, sizes, quotas, shortage);
+        leaseMillis, requestTimeoutMillis, retentionMillis, memory, sizes, quotas, shortage, disk);
   }
 
-  public DataPlaneConfig withLimits(Quotas newQuotas, Supplier<Optional<Shortage>> newShortage) {
+  public DataPlaneConfig withLimits(
+      Quotas newQuotas,
+      Supplier<Optional<Shortage>> newShortage,
+      Supplier<Optional<DiskSpace>> diskSpace) {
     return new DataPlaneConfig(
         leaseMillis,
         requestTimeoutMillis,
@@ -71,7 +77,8 @@ public record DataPlaneConfig(
         memory,
         contentSizes,
         newQuotas,
-        newShortage);
+        newShortage,
+        new DiskPool(diskSpace));
   }
 
   /**

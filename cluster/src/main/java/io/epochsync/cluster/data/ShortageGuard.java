@@ -35,12 +35,14 @@ import org.jspecify.annotations.Nullable;
  * of other partitions, so those stop too when half of its reserve is used.
  */
 public final class ShortageGuard {
-  private static final long INTERVAL_MILLIS = 500;
+  static final long INTERVAL_MILLIS = 500;
   private static final long ANNOUNCEMENT_LIFETIME_MILLIS = 4 * INTERVAL_MILLIS;
 
   private static final RecordCodec<Announcement> ANNOUNCEMENT_CODEC =
       RecordCodec.of(Announcement.class);
   private static final RecordCodec<Response> RESPONSE_CODEC = RecordCodec.of(Response.class);
+
+  public final CopyAdmission copies;
 
   private final Shard shard;
   private final EventLoop loop;
@@ -92,6 +94,7 @@ public final class ShortageGuard {
     this.view = view;
     this.config = config;
     this.replicas = replicas;
+    copies = new CopyAdmission(loop, rpc, view, config.disk());
     rpc.registerHandler(
         RpcTypes.ANNOUNCE_SHORTAGE,
         (node, bytes) -> {
@@ -136,6 +139,9 @@ public final class ShortageGuard {
             announceShortage(shortage);
           }
           hasAnnouncedShortage = shortage != null;
+          if (shard.isMain()) {
+            copies.announceSpace();
+          }
           schedule();
         });
   }

@@ -6,6 +6,7 @@ import io.epochsync.consensus.log.Entry;
 import io.epochsync.consensus.log.GroupLog;
 import io.epochsync.consensus.log.WriteAheadLog;
 import io.epochsync.consensus.runtime.EventLoop;
+import io.epochsync.consensus.runtime.FailureLog;
 import io.epochsync.consensus.runtime.Futures;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -40,6 +41,7 @@ final class EntryApplier {
   private final GroupLog log;
   private final ReplicatedStateMachine stateMachine;
   private final Listener listener;
+  private final FailureLog prefetchFailures;
   private final Runnable turn = this::runTurn;
   private final Runnable lazyTurn = this::runLazyTurn;
 
@@ -76,6 +78,8 @@ final class EntryApplier {
     this.log = log;
     this.stateMachine = stateMachine;
     this.listener = listener;
+    this.prefetchFailures =
+        new FailureLog(loop, "The load for the next entry of group " + log.getGroup());
     this.maxLazyMillis = context.config().heartbeatMillis() * 3 / 4;
     this.appliedIndex = stateMachine.getAppliedIndex();
   }
@@ -193,7 +197,10 @@ final class EntryApplier {
           loop,
           loads,
           _ -> scheduler.scheduleApply(turn, listener.getApplyUrgency() == ApplyUrgency.AWAITED),
-          _ -> loop.schedule(PREFETCH_RETRY_MILLIS, turn));
+          failure -> {
+            prefetchFailures.recordFailure(failure);
+            loop.schedule(PREFETCH_RETRY_MILLIS, turn);
+          });
     }
     return loads == null;
   }

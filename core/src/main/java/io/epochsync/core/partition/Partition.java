@@ -8,6 +8,7 @@ import io.epochsync.core.command.LogEntry;
 import io.epochsync.core.command.Precondition;
 import io.epochsync.core.command.PurgeDecision;
 import io.epochsync.core.cursor.Cursor;
+import io.epochsync.core.directory.AccessOperation;
 import io.epochsync.core.directory.CallLedger;
 import io.epochsync.core.directory.Directory;
 import io.epochsync.core.export.BackupCatalog;
@@ -295,11 +296,24 @@ public final class Partition {
     }
     return switch (Objects.requireNonNull(redacted)) {
       case Command.Review review ->
-          store.attempt(prefetch, () -> ReviewDecider.decideReview(this, review));
+          store.attempt(prefetch, () -> ReviewDecider.decideReview(this, review, reservation));
       case Command.Deliver deliver ->
           PurgeDecider.decideDelivery(this, deliver, prefetcher.purges(), prefetch);
+      case Command.SubmitCall call -> {
+        addImportCopies(call.submit(), reservation);
+        yield call;
+      }
       default -> redacted;
     };
+  }
+
+  /** The directory entry of the target must be loaded. */
+  private void addImportCopies(Command.Submit submit, Reservation reservation) {
+    if (submit.request().operation() instanceof AccessOperation.CreatePatient creation
+        && directory.findPatient(submit.target().id()) == null) {
+      reservation.addCopies(
+          creation.teams().stream().distinct().skip(1).toList(), creation.image().length);
+    }
   }
 
   /** Forgets what {@link #prepareCommand} has decided. Call it when a leader's term ends. */

@@ -260,6 +260,9 @@ final class PushDecider {
         if (entry != null) {
           reservation.addPendingEntry(view, entry, candidate.hashed);
         }
+        if (decision instanceof Decision.Apply) {
+          reservation.addCopies(copy.getMirrors(), candidate.mutation.operations().getByteCount());
+        }
       }
     }
 

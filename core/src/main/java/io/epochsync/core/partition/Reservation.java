@@ -3,6 +3,7 @@ package io.epochsync.core.partition;
 import io.epochsync.core.command.CommandResult;
 import io.epochsync.core.command.WriteOutcome;
 import io.epochsync.core.model.Author;
+import io.epochsync.core.model.TeamRef;
 import io.epochsync.core.patient.HashedEntry;
 import io.epochsync.core.patient.JournalEntry;
 import io.epochsync.core.patient.WriteView;
@@ -10,13 +11,14 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * What the decisions of one command occupy until it is applied: entries of views, and quota for
- * held writes. Owned by the state thread.
+ * What the decisions of one command occupy until it is applied: entries of views, quota for held
+ * writes, and the copies for other teams. Owned by the state thread.
  */
 public final class Reservation {
   private final HoldQuota quota;
   private final List<PendingEntry> entries = new ArrayList<>(0);
   private final List<Hold> holds = new ArrayList<>(0);
+  private final List<Copies> copies = new ArrayList<>(0);
 
   private record PendingEntry(WriteView view, long precedingCount) {}
 
@@ -39,6 +41,16 @@ public final class Reservation {
       if (!(outcome instanceof WriteOutcome.Decided)) {
         quota.release(hold.author, hold.byteCount);
       }
+    }
+  }
+
+  public List<Copies> getCopies() {
+    return copies;
+  }
+
+  void addCopies(List<TeamRef> teams, long byteCount) {
+    if (!teams.isEmpty() && byteCount > 0) {
+      copies.add(new Copies(teams, byteCount));
     }
   }
 

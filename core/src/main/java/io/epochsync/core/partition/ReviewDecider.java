@@ -56,7 +56,7 @@ public final class ReviewDecider {
   }
 
   /** Returns what a leader proposes for {@code review}. */
-  static Command decideReview(Partition partition, Command.Review review) {
+  static Command decideReview(Partition partition, Command.Review review, Reservation reservation) {
     PatientCopy home = partition.findCopy(review.team(), review.patient());
     if (home == null || home.getRole() != PatientCopy.Role.HOME) {
       return review;
@@ -81,13 +81,17 @@ public final class ReviewDecider {
         case WITHDRAW -> decider.withdrawWrites(review.keys(), review.actor());
       }
     }
-    return new Command.DecidedReview(
-        omitManyKeys(review),
-        partition.createPrecondition(home),
-        home.getAssignment().epoch(),
-        StoredReleases.compactSteps(decider.image, decider.steps),
-        decider.countRemainingWrites(true),
-        decider.listOutcomes(review.keys(), review.action().isCopy()));
+    Command decided =
+        new Command.DecidedReview(
+            omitManyKeys(review),
+            partition.createPrecondition(home),
+            home.getAssignment().epoch(),
+            StoredReleases.compactSteps(decider.image, decider.steps),
+            decider.countRemainingWrites(true),
+            decider.listOutcomes(review.keys(), review.action().isCopy()));
+    // Nothing can miss from here on, so a repeated attempt adds the copies once.
+    reservation.addCopies(home.getMirrors(), StoredReleases.countBytes(decider.steps));
+    return decided;
   }
 
   /** The steps have the keys too, and applying the review needs only their number. */

@@ -26,7 +26,7 @@ public final class StoredReleases {
 
   /** Returns the form in which a leader logs {@code steps}, whose writes are loaded. */
   static List<ReviewStep> compactSteps(PatientImage image, List<ReviewStep> steps) {
-    if (steps.stream().mapToLong(StoredReleases::countBytes).sum() <= MAX_LOGGED_BYTES) {
+    if (countBytes(steps) <= MAX_LOGGED_BYTES) {
       return steps;
     }
     return steps.stream()
@@ -60,7 +60,12 @@ public final class StoredReleases {
     return expanded;
   }
 
-  private static long countBytes(ReviewStep step) {
+  /** Returns the size of the writes that {@code steps} release. */
+  static long countBytes(List<ReviewStep> steps) {
+    return steps.stream().mapToLong(StoredReleases::countStepBytes).sum();
+  }
+
+  private static long countStepBytes(ReviewStep step) {
     return step instanceof ReviewStep.Release release
         ? release.key().length()
             + release.author().user().length()

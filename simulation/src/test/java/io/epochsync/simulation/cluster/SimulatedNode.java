@@ -8,6 +8,7 @@ import io.epochsync.cluster.NodeRuntime;
 import io.epochsync.cluster.api.SyncService;
 import io.epochsync.cluster.data.DataPlaneConfig;
 import io.epochsync.cluster.data.DataPlanes;
+import io.epochsync.cluster.data.DiskSpace;
 import io.epochsync.cluster.data.Shortage;
 import io.epochsync.consensus.RaftReplica;
 import io.epochsync.consensus.ReplicaStatus;
@@ -50,6 +51,7 @@ public final class SimulatedNode {
   private long clockErrorMillis;
   private boolean isExemptFromErasure;
   private Shortage shortage;
+  private DiskSpace diskSpace;
 
   SimulatedNode(
       ClusterNodeConfig config, ClusterShape shape, SimulatedMachine machine, Checkers checkers) {
@@ -79,7 +81,10 @@ public final class SimulatedNode {
     observer = new ReplicaObserver(getId(), checkers, event -> leaderListener.accept(event));
     SimulatedEventLoop loop = machine.getLoop();
     dataPlaneConfig =
-        shape.createDataPlaneConfig().withLimits(QUOTAS, () -> Optional.ofNullable(shortage));
+        shape
+            .createDataPlaneConfig()
+            .withLimits(
+                QUOTAS, () -> Optional.ofNullable(shortage), () -> Optional.ofNullable(diskSpace));
     dataPlanes = new DataPlanes(loop::getMonotonicMillis, dataPlaneConfig);
     process =
         ClusterNode.start(
@@ -101,6 +106,11 @@ public final class SimulatedNode {
   /** Sets the resource that the node lacks, or null for none. */
   public void setShortage(Shortage shortage) {
     this.shortage = shortage;
+  }
+
+  /** Sets the space that the node announces. */
+  public void setDiskSpace(DiskSpace diskSpace) {
+    this.diskSpace = diskSpace;
   }
 
   public void killProcess() {

@@ -11,6 +11,7 @@ import io.epochsync.cluster.data.routing.PartitionCall;
 import io.epochsync.cluster.data.routing.PartitionRouter;
 import io.epochsync.consensus.UnavailableException;
 import io.epochsync.consensus.runtime.EventLoop;
+import io.epochsync.consensus.runtime.FailureLog;
 import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.command.Command;
 import io.epochsync.core.cursor.Cursor;
@@ -53,6 +54,7 @@ public final class DeviceConfirmations {
 
   private final EventLoop loop;
   private final PartitionRouter router;
+  private final FailureLog failures;
 
   /** A partition has an entry exactly while its flush is scheduled or running. */
   private final Map<Integer, List<BufferedPull>> buffers = new HashMap<>();
@@ -77,6 +79,7 @@ public final class DeviceConfirmations {
   public DeviceConfirmations(EventLoop loop, PartitionRouter router) {
     this.loop = loop;
     this.router = router;
+    failures = new FailureLog(loop, "The recording of device syncs");
   }
 
   /**
@@ -220,6 +223,7 @@ public final class DeviceConfirmations {
           batch.forEach(pull -> pull.registration.complete(null));
         },
         failure -> {
+          failures.recordFailure(failure);
           delayFlush(partition);
           List.copyOf(buffer).forEach(pull -> pull.registration.completeExceptionally(failure));
         });

@@ -8,6 +8,7 @@ import io.epochsync.cluster.data.fence.FenceTracker;
 import io.epochsync.cluster.data.routing.PartitionCall;
 import io.epochsync.consensus.UnavailableException;
 import io.epochsync.consensus.runtime.EventLoop;
+import io.epochsync.consensus.runtime.FailureLog;
 import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.command.Command;
 import io.epochsync.core.directory.AccessOperation;
@@ -51,6 +52,8 @@ public final class AccessDriver {
   private final StoreJobs store;
   private final CommandQueue commands;
   private final Map<Long, Waiter> waiters = new LinkedHashMap<>();
+  private final Map<Long, CompletableFuture<Void>> completionsByRequest = new LinkedHashMap<>();
+  private final FailureLog fenceFailures;
   private boolean isClosed;
 
   /** An administrator's operation, which must not enter the log after {@code deadline}. */
@@ -73,6 +76,7 @@ public final class AccessDriver {
     this.directory = directory;
     this.store = store;
     this.commands = commands;
+    fenceFailures = new FailureLog(loop, "A fence of partition " + store.partition);
   }
 
   void scheduleFence(Directory.PendingFence fence) {
@@ -81,11 +85,25 @@ public final class AccessDriver {
 
   void finishRequest(long requestId, AccessOutcome outcome) {
     completeRequest(requestId, future -> future.complete(outcome));
+    CompletableFuture<Void> completion = completionsByRequest.get(requestId);
+    if (completion != null) {
+      completion.complete(null);
+    }
+  }
+
+  /** Completes when the request that {@code commit} submits has finished. It has no timeout. */
+  CompletableFuture<Void> awaitRequest(long requestId, CompletableFuture<?> commit) {
+    CompletableFuture<Void> completion =
+        completionsByRequest.computeIfAbsent(requestId, _ -> new CompletableFuture<>());
+    Futures.onComplete(loop, commit, _ -> {}, completion::completeExceptionally);
+    return completion.whenComplete((_, _) -> completionsByRequest.remove(requestId));
   }
 
   void close(UnavailableException failure) {
     isClosed = true;
     List.copyOf(waiters.keySet()).forEach(requestId -> failRequest(requestId, failure));
+    List.copyOf(completionsByRequest.values())
+        .forEach(completion -> completion.completeExceptionally(failure));
   }
 
   private CompletableFuture<AccessResult> runCall(CallRequest request) {
@@ -171,7 +189,10 @@ public final class AccessDriver {
           Futures.callAll(fence.partitions(), fences::awaitFence)
               .thenCompose(_ -> commands.commit(new Command.CompleteFence(fence))),
           _ -> {},
-          _ -> loop.schedule(RETRY_DELAY_MILLIS, () -> completeFence(fence)));
+          failure -> {
+            fenceFailures.recordFailure(failure);
+            loop.schedule(RETRY_DELAY_MILLIS, () -> completeFence(fence));
+          });
     }
   }
 

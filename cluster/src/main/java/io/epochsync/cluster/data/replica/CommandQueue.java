@@ -7,6 +7,7 @@ import io.epochsync.cluster.api.CommandDeadline;
 import io.epochsync.cluster.api.RequestDeadline;
 import io.epochsync.cluster.api.WriteCost;
 import io.epochsync.cluster.data.BulkWriteScheduler;
+import io.epochsync.cluster.data.CopyAdmission;
 import io.epochsync.cluster.data.DeviceQuota;
 import io.epochsync.cluster.data.HeldWriteQuota;
 import io.epochsync.cluster.data.ShortageGuard;
@@ -28,6 +29,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,6 +58,9 @@ public final class CommandQueue {
   private final BulkWriteScheduler bulkWrites;
   private final DeviceQuota heldWriteQuota;
   private final ShortageGuard shortages;
+
+  private final BiFunction<Command, CompletableFuture<CommandResult>, CompletableFuture<?>>
+      awaitCopies;
   private final PartitionReplica replica;
   private final Deque<Pending> queue = new ArrayDeque<>();
 
@@ -70,7 +75,16 @@ public final class CommandQueue {
       long weight,
       CommandDeadline deadline,
       Reservation reservation,
-      CompletableFuture<CommandResult> result) {}
+      CopyAdmission.@Nullable Grant diskSpace,
+      CompletableFuture<CommandResult> result) {
+    /** Call it only if the command has certainly not entered the log. */
+    void cancelReservations() {
+      reservation.cancelDecisions();
+      if (diskSpace != null) {
+        diskSpace.release();
+      }
+    }
+  }
 
   CommandQueue(
       EventLoop loop,
@@ -78,12 +92,14 @@ public final class CommandQueue {
       BulkWriteScheduler bulkWrites,
       DeviceQuota heldWriteQuota,
       ShortageGuard shortages,
+      BiFunction<Command, CompletableFuture<CommandResult>, CompletableFuture<?>> awaitCopies,
       PartitionReplica replica) {
     this.loop = loop;
     this.view = view;
     this.bulkWrites = bulkWrites;
     this.heldWriteQuota = heldWriteQuota;
     this.shortages = shortages;
+    this.awaitCopies = awaitCopies;
     this.replica = replica;
   }
 
@@ -122,6 +138,10 @@ public final class CommandQueue {
 
   private CompletableFuture<CommandResult> commitRelease(
       Command.Review release, CommandDeadline deadline) {
+    ApiException refusal = shortages.findRefusal(replica.partition);
+    if (refusal != null) {
+      return failedFuture(refusal);
+    }
     return replica
         .loader
         .findCopy(release.team(), release.patient())
@@ -148,7 +168,7 @@ public final class CommandQueue {
     closure = failure;
     while (!queue.isEmpty()) {
       Pending pending = queue.remove();
-      pending.reservation.cancelDecisions();
+      pending.cancelReservations();
       pending.result.completeExceptionally(failure);
     }
   }
@@ -175,7 +195,10 @@ public final class CommandQueue {
     };
   }
 
-  /** Any other command removes data, changes access or finishes work that has committed. */
+  /**
+   * Apart from a release, any other command removes data, changes access or finishes work that has
+   * committed.
+   */
   private static boolean addsData(Command command) {
     return switch (command) {
       case Command.Push _, Command.Restore _ -> true;
@@ -212,6 +235,14 @@ public final class CommandQueue {
     if (closure != null) {
       return failedFuture(closure);
     }
+    CopyAdmission.Grant diskSpace;
+    try {
+      diskSpace = shortages.copies.reserveSpace(replica.partition, reservation.getCopies());
+    } catch (ApiException refusal) {
+      reservation.cancelDecisions();
+      return failedFuture(refusal);
+    }
+
     byte[] encoded = Command.CODEC.encode(command);
     replica.addLoad(1 + encoded.length / 1024);
     Pending pending =
@@ -223,7 +254,11 @@ public final class CommandQueue {
                 : Math.max(encoded.length, bulkWeight),
             deadline,
             reservation,
+            diskSpace,
             new CompletableFuture<>());
+    if (diskSpace != null) {
+      diskSpace.releaseAfter(awaitCopies.apply(command, pending.result));
+    }
     queue.add(pending);
     scheduleFlush();
     return pending.result;
@@ -274,7 +309,7 @@ public final class CommandQueue {
     for (long weight = 0; weight < MAX_ENTRY_WEIGHT && !queue.isEmpty(); ) {
       Pending pending = queue.remove();
       if (pending.deadline.hasPassed(view.getLocalNode(), timeMillis)) {
-        pending.reservation.cancelDecisions();
+        pending.cancelReservations();
         loop.execute(() -> pending.result.completeExceptionally(CommandDeadline.createFailure()));
         continue;
       }
@@ -291,7 +326,7 @@ public final class CommandQueue {
     CompletableFuture<Object> proposal = replica.getGroup().propose(payload);
     // Only an immediate failure is a refusal. After a later one, the entry can still commit.
     if (proposal.isCompletedExceptionally()) {
-      proposed.forEach(pending -> pending.reservation.cancelDecisions());
+      proposed.forEach(Pending::cancelReservations);
     }
     Futures.onComplete(
         loop,

@@ -4,20 +4,24 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.epochsync.cluster.data.AdmissionQueue;
+import io.epochsync.cluster.data.CopyAdmission;
 import io.epochsync.cluster.data.DataPlaneConfig;
 import io.epochsync.cluster.data.fence.LeaseGrantor;
 import io.epochsync.cluster.data.routing.PartitionRouter;
 import io.epochsync.consensus.UnavailableException;
 import io.epochsync.consensus.runtime.EventLoop;
+import io.epochsync.consensus.runtime.FailureLog;
 import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.command.Command;
 import io.epochsync.core.command.CommandResult;
 import io.epochsync.core.message.HandoffKey;
 import io.epochsync.core.message.OutboxPosition;
+import io.epochsync.core.partition.Copies;
 import io.epochsync.core.patient.ContentChunk;
 import io.epochsync.core.patient.ContentExport;
 import io.epochsync.core.patient.Handoff;
 import io.epochsync.core.patient.PatientCopy;
+import io.epochsync.protocol.ApiException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -39,6 +43,9 @@ public final class HandoffSender {
   private static final int MAX_CONCURRENT_RECIPIENTS = 4;
   private static final long RETRY_DELAY_MILLIS = 100;
 
+  /** Each attempt of a handoff that lacks disk space reads the patient again. */
+  private static final long SPACE_RETRY_DELAY_MILLIS = 5_000;
+
   /** A recipient that has not committed a chunk in this time is stalled. */
   private static final long STALL_MILLIS = 2_000;
 
@@ -46,6 +53,8 @@ public final class HandoffSender {
   private final PartitionRouter router;
   private final AdmissionQueue smallExports;
   private final AdmissionQueue largeExports;
+  private final CopyAdmission copyAdmission;
+  private final FailureLog failures;
   private final StalledDestinations stalledDestinations;
   private final PartitionReplica replica;
   private final CommandQueue commands;
@@ -61,6 +70,7 @@ public final class HandoffSender {
       PartitionRouter router,
       AdmissionQueue smallExports,
       AdmissionQueue largeExports,
+      CopyAdmission copyAdmission,
       StalledDestinations stalledDestinations,
       PartitionReplica replica,
       CommandQueue commands,
@@ -70,6 +80,8 @@ public final class HandoffSender {
     this.router = router;
     this.smallExports = smallExports;
     this.largeExports = largeExports;
+    this.copyAdmission = copyAdmission;
+    failures = new FailureLog(loop, "A handoff of partition " + replica.partition);
     this.stalledDestinations = stalledDestinations;
     this.replica = replica;
     this.commands = commands;
@@ -105,6 +117,7 @@ public final class HandoffSender {
     final long id;
     final CompletableFuture<Void> completion = new CompletableFuture<>();
     private final List<Handoff.Recipient> remaining;
+    private boolean lacksDiskSpace;
 
     Job(Handoff handoff) {
       id = handoff.getPlan().id();
@@ -132,7 +145,11 @@ public final class HandoffSender {
           loop,
           step,
           _ -> continuation.run(),
-          _ -> loop.schedule(RETRY_DELAY_MILLIS, this::runStep));
+          failure -> {
+            failures.recordFailure(failure);
+            loop.schedule(
+                lacksDiskSpace ? SPACE_RETRY_DELAY_MILLIS : RETRY_DELAY_MILLIS, this::runStep);
+          });
     }
 
     /** A recipient that is stalled or lacks its announcement occupies no export queue. */
@@ -209,6 +226,15 @@ public final class HandoffSender {
           listRecipients(role).stream().limit(MAX_CONCURRENT_RECIPIENTS).toList();
       if (recipients.isEmpty() || chunks.isEmpty()) {
         return completedFuture(null);
+      }
+      ApiException refusal =
+          copyAdmission.findHandoffRefusal(
+              new Copies(
+                  listRecipients(role).stream().map(Handoff.Recipient::team).toList(),
+                  chunks.stream().mapToLong(ContentChunk::countBytes).sum()));
+      lacksDiskSpace = refusal != null;
+      if (refusal != null) {
+        return failedFuture(refusal);
       }
       return Futures.callAll(
               recipients,

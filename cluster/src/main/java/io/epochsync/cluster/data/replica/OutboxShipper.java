@@ -8,6 +8,7 @@ import io.epochsync.cluster.data.AdmissionQueue;
 import io.epochsync.cluster.data.routing.PartitionRouter;
 import io.epochsync.consensus.UnavailableException;
 import io.epochsync.consensus.runtime.EventLoop;
+import io.epochsync.consensus.runtime.FailureLog;
 import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.command.Command;
 import io.epochsync.core.command.CommandResult;
@@ -52,6 +53,7 @@ public final class OutboxShipper {
   private final CommandQueue commands;
   private final PartitionTable<Link> links = new PartitionTable<>();
   private final long maxUntrimmedBytes;
+  private final FailureLog failures;
 
   /**
    * Sends full batches in turn, so that a large write to many teams does not saturate every node.
@@ -105,6 +107,7 @@ public final class OutboxShipper {
     this.largeBatches = largeBatches;
     this.store = store;
     this.commands = commands;
+    failures = new FailureLog(loop, "The delivery of messages from partition " + store.partition);
     fullBatches =
         new AdmissionQueue(loop, "full outbox batches", () -> 1, Long.MAX_VALUE, MAX_HOLD_MILLIS);
     maxUntrimmedBytes = new OutboxBudget(view.getPartitionCount()).getPartitionBytes() / 8;
@@ -157,6 +160,7 @@ public final class OutboxShipper {
         byteCount >= MAX_BATCH_BYTES ? fullBatches.submit(1, call) : call.get(),
         result -> finishBatch(link, byteCount, ((CommandResult.Delivered) result).sequence()),
         failure -> {
+          failures.recordFailure(failure);
           failWaiters(link, failure);
           loop.schedule(RETRY_DELAY_MILLIS, () -> releaseBatch(link));
         });

@@ -75,7 +75,9 @@ public final class PartitionLeader {
       StalledDestinations stalledDestinations,
       PartitionReplica replica) {
     this.replica = replica;
-    commands = new CommandQueue(loop, view, bulkWrites, heldWriteQuota, shortages, replica);
+    commands =
+        new CommandQueue(
+            loop, view, bulkWrites, heldWriteQuota, shortages, this::awaitCopies, replica);
     pushes = new RunningPushes(loop, this::executePush);
     shipper = new OutboxShipper(loop, view, router, outboxBatches, replica.store, commands);
     leases = new LeaseGrantor(loop, rpc, config, replicas, replica);
@@ -87,6 +89,7 @@ public final class PartitionLeader {
             router,
             smallExports,
             largeExports,
+            shortages.copies,
             stalledDestinations,
             replica,
             commands,
@@ -161,6 +164,14 @@ public final class PartitionLeader {
 
   private CompletableFuture<CommandResult> execute(Command command, CommandDeadline deadline) {
     return awaitMirrors(commands.commit(command, deadline), null);
+  }
+
+  /** Completes when every team has the data that {@code command} adds. */
+  private CompletableFuture<?> awaitCopies(
+      Command command, CompletableFuture<CommandResult> commit) {
+    return command instanceof Command.SubmitCall call
+        ? access.awaitRequest(call.submit().request().id(), commit)
+        : awaitMirrors(commit, null);
   }
 
   private CompletableFuture<CommandResult> awaitMirrors(

@@ -1,0 +1,213 @@
+package io.epochsync.cluster.data;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.epochsync.cluster.ClusterView;
+import io.epochsync.cluster.RpcTypes;
+import io.epochsync.consensus.ConsensusConfig;
+import io.epochsync.consensus.PeerRpc;
+import io.epochsync.consensus.runtime.EventLoop;
+import io.epochsync.consensus.runtime.Futures;
+import io.epochsync.core.model.RecordCodec;
+import io.epochsync.core.model.TeamRef;
+import io.epochsync.core.partition.Copies;
+import io.epochsync.protocol.ApiException;
+import io.epochsync.protocol.ErrorCode;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reserves disk space for the copies that a patient's other teams get of a write. They can be 63
+ * times its size, and are delivered also during a shortage, so {@link ShortageGuard} would react
+ * too late.
+ *
+ * <p>Each node announces its space to all others, and each may reserve an equal share of what
+ * exceeds the reserve. Copies are refused only if a partition has no majority without the nodes
+ * that lack the space. Owned by the event loop.
+ */
+public final class CopyAdmission {
+  private static final long INTERVAL_MILLIS = ShortageGuard.INTERVAL_MILLIS;
+
+  /** A node that has announced nothing for this long counts as down. */
+  private static final long MAX_SILENCE_MILLIS = 4 * INTERVAL_MILLIS;
+
+  /** A reservation outlasts its copies until the announcements include them. */
+  private static final long RELEASE_DELAY_MILLIS = 4 * INTERVAL_MILLIS;
+
+  /** After a failure, another leader can still deliver the copies. */
+  private static final long RELEASE_DELAY_AFTER_FAILURE_MILLIS = 30_000;
+
+  /** A destination stores a copy in its log and in its rows. */
+  private static final int DESTINATION_FACTOR = 2;
+
+  /** A handoff removes access too, so up to this total size it never waits. */
+  private static final long MAX_UNCHECKED_HANDOFF_BYTES = 4 << 20;
+
+  private static final RecordCodec<DiskSpace> CODEC = RecordCodec.of(DiskSpace.class);
+
+  private final EventLoop loop;
+  private final PeerRpc rpc;
+  private final ClusterView view;
+  private final DiskPool disk;
+
+  private final Map<Integer, Announcement> announcementsByNode = new HashMap<>();
+
+  private record Announcement(DiskSpace space, long receivedMillis) {}
+
+  private record Demand(long requiredBytes, long availableBytes) {}
+
+  /** The space for the copies of one command. */
+  public final class Grant {
+    private final Map<Integer, Long> bytesByNode;
+
+    private Grant(Map<Integer, Long> bytesByNode) {
+      this.bytesByNode = bytesByNode;
+    }
+
+    /** Returns the space at once. Further calls do nothing. */
+    public void release() {
+      bytesByNode.forEach((node, bytes) -> disk.addReservedBytes(node, -bytes));
+      bytesByNode.clear();
+    }
+
+    /** Returns the space after {@code delivery}, which completes when all teams have their copy. */
+    public void releaseAfter(CompletableFuture<?> delivery) {
+      Futures.onComplete(
+          loop,
+          delivery,
+          _ -> loop.schedule(RELEASE_DELAY_MILLIS, this::release),
+          _ -> loop.schedule(RELEASE_DELAY_AFTER_FAILURE_MILLIS, this::release));
+    }
+  }
+
+  CopyAdmission(EventLoop loop, PeerRpc rpc, ClusterView view, DiskPool disk) {
+    this.loop = loop;
+    this.rpc = rpc;
+    this.view = view;
+    this.disk = disk;
+
+    rpc.registerHandler(
+        RpcTypes.ANNOUNCE_DISK_SPACE,
+        (node, bytes) -> {
+          announcementsByNode.put(
+              node, new Announcement(CODEC.decode(bytes), loop.getMonotonicMillis()));
+          return completedFuture(new byte[0]);
+        });
+  }
+
+  /**
+   * Reserves the space for the {@code copies} that partition {@code source} will send, or throws
+   * {@link ApiException}. Returns null if there is nothing to reserve.
+   */
+  public @Nullable Grant reserveSpace(int source, List<Copies> copies) {
+    if (copies.isEmpty() || announcementsByNode.isEmpty()) {
+      return null;
+    }
+    Map<Integer, Long> bytesByNode = new HashMap<>();
+    for (Copies copy : copies) {
+      // The source has each copy in an outbox.
+      addBytes(bytesByNode, source, copy.teams().size() * copy.byteCount());
+      for (TeamRef team : copy.teams()) {
+        addBytes(bytesByNode, team.partition(), DESTINATION_FACTOR * copy.byteCount());
+      }
+    }
+
+    int nodeCount = view.getNodes().size();
+    Map<Integer, Demand> unmetDemands = new TreeMap<>();
+    bytesByNode.forEach(
+        (node, bytes) -> {
+          long reservedBytes = disk.addReservedBytes(node, bytes);
+          DiskSpace space = getSpace(node);
+          long availableBytes =
+              (space.freeBytes() - space.reserveBytes()) / nodeCount - reservedBytes;
+          if (bytes > availableBytes) {
+            unmetDemands.put(node, new Demand(bytes, availableBytes));
+          }
+        });
+
+    Grant grant = new Grant(bytesByNode);
+    ApiException refusal = findRefusal(unmetDemands);
+    if (refusal != null) {
+      grant.release();
+      throw refusal;
+    }
+    return grant;
+  }
+
+  /**
+   * Returns why a handoff with {@code copies} must wait, or null. It has committed, so it may use
+   * the reserve down to the part that the log keeps.
+   */
+  public @Nullable ApiException findHandoffRefusal(Copies copies) {
+    if (copies.teams().size() * copies.byteCount() <= MAX_UNCHECKED_HANDOFF_BYTES) {
+      return null;
+    }
+    Map<Integer, Long> bytesByNode = new HashMap<>();
+    copies.teams().forEach(team -> addBytes(bytesByNode, team.partition(), copies.byteCount()));
+    Map<Integer, Demand> unmetDemands = new TreeMap<>();
+    bytesByNode.forEach(
+        (node, bytes) -> {
+          DiskSpace space = getSpace(node);
+          long availableBytes =
+              space.freeBytes()
+                  - Math.min(space.reserveBytes(), ConsensusConfig.DEFAULT.minFreeDiskBytes());
+          if (bytes > availableBytes) {
+            unmetDemands.put(node, new Demand(bytes, availableBytes));
+          }
+        });
+    return findRefusal(unmetDemands);
+  }
+
+  void announceSpace() {
+    disk.findSpace().map(CODEC::encode).ifPresent(this::sendAnnouncement);
+  }
+
+  private void sendAnnouncement(byte[] request) {
+    for (int node : view.getNodes()) {
+      var _ = rpc.callAllShards(node, RpcTypes.ANNOUNCE_DISK_SPACE, request, INTERVAL_MILLIS);
+    }
+  }
+
+  private void addBytes(Map<Integer, Long> bytesByNode, int partition, long byteCount) {
+    view.getReplicaNodes(partition).forEach(node -> bytesByNode.merge(node, byteCount, Long::sum));
+  }
+
+  /** A node that has never announced its space has no limit. */
+  private DiskSpace getSpace(int node) {
+    Announcement announcement = announcementsByNode.get(node);
+    return announcement == null ? new DiskSpace(Long.MAX_VALUE, 0) : announcement.space;
+  }
+
+  private boolean isSilent(int node) {
+    Announcement announcement = announcementsByNode.get(node);
+    return announcement == null
+        || loop.getMonotonicMillis() - announcement.receivedMillis > MAX_SILENCE_MILLIS;
+  }
+
+  private @Nullable ApiException findRefusal(Map<Integer, Demand> unmetDemands) {
+    for (int partition = 0;
+        !unmetDemands.isEmpty() && partition < view.getPartitionCount();
+        partition++) {
+      List<Integer> voters = view.getVoterNodes(partition);
+      List<Integer> shortNodes = voters.stream().filter(unmetDemands::containsKey).toList();
+      long workingCount =
+          voters.stream().filter(node -> !shortNodes.contains(node) && !isSilent(node)).count();
+      if (!shortNodes.isEmpty() && 2 * workingCount <= voters.size()) {
+        Demand demand = Objects.requireNonNull(unmetDemands.get(shortNodes.getFirst()));
+        return new ApiException(
+            ErrorCode.OVERLOADED,
+            "node %d lacks disk: the copies for the patient's teams need %d bytes, and %d are available"
+                .formatted(
+                    shortNodes.getFirst(),
+                    demand.requiredBytes,
+                    Math.max(0, demand.availableBytes)));
+      }
+    }
+    return null;
+  }
+}
