@@ -70,6 +70,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: The newest backup lacks the writes of more than a minute. Check that 'epochsync backup run' is running.
+      - alert: EpochsyncClosed
+        expr: max(epochsync_closed) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: The cluster refuses tablets after a restore or a detected loss. The nodes' logs have the cause.
       - alert: EpochsyncHistoryChanged
         expr: sum(increase(epochsync_resyncs_total{reason="history_changed"}[15m])) > 0
         labels: {severity: critical}

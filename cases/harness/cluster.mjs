@@ -46,21 +46,32 @@ export class Cluster {
   }
 
   async stop() {
+    clearInterval(this.openingTimer);
     if (this.process?.kill()) {
       await once(this.process, 'exit');
     }
   }
 
-  /** Copies every node's disk, calls `writeLostHistory`, and then restores the copies. */
+  /**
+   * Copies every node's disk, calls `writeLostHistory`, and then restores the copies as snapshots of
+   * block devices, without a declaration. Whenever a cursor closes the cluster, it is opened again.
+   */
   async restoreDisksAfter(writeLostHistory) {
     await this.stop();
-    fs.cpSync(this.dataDirectory, `${this.directory}/backup`, { recursive: true });
+    fs.cpSync(this.dataDirectory, `${this.directory}/backup`, {
+      recursive: true,
+      filter: (path) => !/\/created-\d+$/.test(path),
+    });
     await this.start();
     await writeLostHistory();
     await this.stop();
     fs.rmSync(this.dataDirectory, { recursive: true });
     fs.renameSync(`${this.directory}/backup`, this.dataDirectory);
     await this.start();
+    this.openingTimer = setInterval(
+      () => this.sendRequest('POST', 'admin/cluster/open').catch(() => {}),
+      500,
+    );
   }
 
   signToken(claims) {

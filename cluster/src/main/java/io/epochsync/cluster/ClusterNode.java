@@ -10,11 +10,13 @@ import io.epochsync.cluster.api.ExportService;
 import io.epochsync.cluster.api.HeldWriteService;
 import io.epochsync.cluster.api.ReportService;
 import io.epochsync.cluster.api.SyncService;
+import io.epochsync.cluster.control.CopyCheck;
 import io.epochsync.cluster.control.JoinedNode;
 import io.epochsync.cluster.control.ReadinessMonitor;
 import io.epochsync.cluster.control.discovery.ClusterFormation;
 import io.epochsync.cluster.control.discovery.Discovery;
 import io.epochsync.cluster.control.state.HistoryRecord;
+import io.epochsync.cluster.control.state.InconsistencyRecord;
 import io.epochsync.cluster.control.state.OriginRecord;
 import io.epochsync.cluster.control.state.StateCache;
 import io.epochsync.consensus.runtime.EventLoop;
@@ -43,6 +45,8 @@ public final class ClusterNode {
   private final ReadinessMonitor readiness;
   private final CompletableFuture<Void> stopRequest = new CompletableFuture<>();
   private final CompletableFuture<Void> stopCompletion = new CompletableFuture<>();
+  private final CompletableFuture<Void> copyDecision = new CompletableFuture<>();
+  private final CompletableFuture<Void> joinCompletion = new CompletableFuture<>();
   private volatile @Nullable JoinedNode joinedNode;
   private volatile @Nullable StateCache stateCache;
   private volatile @Nullable String undeclaredRestore;
@@ -67,10 +71,28 @@ public final class ClusterNode {
       NodeRuntime runtime,
       boolean createCluster,
       DataPlane.Factory dataPlaneFactory) {
+    return start(config, runtime, createCluster, /* hasCopiedFiles= */ false, dataPlaneFactory);
+  }
+
+  /** With {@code hasCopiedFiles}, the node serves no data until its {@link CopyCheck} has ended. */
+  public static ClusterNode start(
+      ClusterNodeConfig config,
+      NodeRuntime runtime,
+      boolean createCluster,
+      boolean hasCopiedFiles,
+      DataPlane.Factory dataPlaneFactory) {
     ClusterNode node = new ClusterNode(config, runtime, dataPlaneFactory);
+    if (!hasCopiedFiles) {
+      node.copyDecision.complete(null);
+    }
     node.loop.execute(
         () -> StateCache.load(runtime, config, cache -> node.joinCluster(cache, createCluster)));
     return node;
+  }
+
+  /** Completes when the node has joined its cluster, and no longer counts its files as copies. */
+  public CompletableFuture<Void> awaitFileAdoption() {
+    return CompletableFuture.allOf(joinCompletion, copyDecision);
   }
 
   public Readiness getReadiness() {
@@ -93,14 +115,22 @@ public final class ClusterNode {
   /** Returns the ID of the cluster's history, or null while this node refuses tablets. */
   public @Nullable String findOpenHistoryId() {
     HistoryRecord history = getHistory();
-    return joinedNode == null || undeclaredRestore != null || history.isClosed()
+    return joinedNode == null
+            || !copyDecision.isDone()
+            || undeclaredRestore != null
+            || history.isClosed()
         ? null
         : history.formatId();
   }
 
+  /** Returns whether the cluster is closed to tablets after a restore or a detected loss. */
+  public boolean isClosed() {
+    return undeclaredRestore != null || getHistory().isClosed();
+  }
+
   private HistoryRecord getHistory() {
     StateCache cache = stateCache;
-    return cache == null ? HistoryRecord.INITIAL : cache.getState().getHistory();
+    return cache == null ? HistoryRecord.INITIAL : cache.getLosses().getHistory(cache.getState());
   }
 
   /**
@@ -113,11 +143,11 @@ public final class ClusterNode {
   }
 
   public SyncService getSyncService() {
-    return getRestoredDataPlane().getSyncService();
+    return getConsistentDataPlane().getSyncService();
   }
 
   public AdminService getAdminService() {
-    return getRestoredDataPlane().getAdminService();
+    return getConsistentDataPlane().getAdminService();
   }
 
   public ReportService getReportService() {
@@ -129,7 +159,7 @@ public final class ClusterNode {
   }
 
   public HeldWriteService getHeldWriteService() {
-    return getRestoredDataPlane().getHeldWriteService();
+    return getConsistentDataPlane().getHeldWriteService();
   }
 
   public ClusterService getClusterService() {
@@ -176,8 +206,24 @@ public final class ClusterNode {
           "the cluster is closed after a restore, whose declaration waits for the controller");
     }
     DataPlane dataPlane = getJoinedNode().getDataPlane();
+    if (!copyDecision.isDone()) {
+      throw new ApiException(
+          ErrorCode.UNAVAILABLE,
+          "the node's files are copies, and no other node has shown yet whether the cluster was restored");
+    }
     if (requireNonNull(stateCache).getState().isAwaitingRestore()) {
       throw OriginRecord.createUnfinishedError();
+    }
+    return dataPlane;
+  }
+
+  /** Partitions that disagree would acknowledge a change without effect. */
+  private DataPlane getConsistentDataPlane() {
+    DataPlane dataPlane = getRestoredDataPlane();
+    StateCache cache = requireNonNull(stateCache);
+    InconsistencyRecord inconsistency = cache.getLosses().findInconsistency(cache.getState());
+    if (inconsistency != null) {
+      throw new ApiException(ErrorCode.UNAVAILABLE, inconsistency.describeRefusal());
     }
     return dataPlane;
   }
@@ -192,6 +238,7 @@ public final class ClusterNode {
 
   private void joinCluster(StateCache cache, boolean createCluster) {
     stateCache = cache;
+    CopyCheck copyCheck = new CopyCheck(loop, cache, config.restoreName(), copyDecision);
     Discovery discovery = new Discovery(config, loop, runtime.network(), cache);
     CompletableFuture<Void> joining =
         new ClusterFormation(config, loop, discovery, cache, readiness::reportWaiting)
@@ -203,7 +250,7 @@ public final class ClusterNode {
         _ ->
             openHost(
                 new JoinedNode.Context(
-                    config, runtime, cache, discovery, readiness, dataPlaneFactory)),
+                    config, runtime, cache, discovery, readiness, copyCheck, dataPlaneFactory)),
         _ -> stopCompletion.complete(null));
   }
 
@@ -220,6 +267,7 @@ public final class ClusterNode {
         node -> {
           joinedNode = node;
           node.start();
+          joinCompletion.complete(null);
           Futures.continueOnLoop(
               loop,
               stopRequest.thenCompose(_ -> node.stop()),

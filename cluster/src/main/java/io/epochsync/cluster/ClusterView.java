@@ -1,5 +1,6 @@
 package io.epochsync.cluster;
 
+import io.epochsync.cluster.control.state.HistoryLoss;
 import io.epochsync.cluster.control.state.HistoryRecord;
 import io.epochsync.consensus.UnavailableException;
 import io.epochsync.core.cursor.CursorKey;
@@ -31,6 +32,9 @@ public interface ClusterView {
 
   /** Returns the declared restores, and whether the cluster is closed to tablets. */
   HistoryRecord getHistory();
+
+  /** Closes the cluster. Completes when every reachable node refuses tablets, and never fails. */
+  CompletableFuture<Void> reportLoss(HistoryLoss loss);
 
   /** Returns the keys that verify cursors. The first one signs new cursors. */
   List<CursorKey> getCursorKeys();

@@ -48,6 +48,7 @@ final class ClusterMetrics implements AutoCloseable {
     this.registry = registry;
     heldWrites = new HeldWriteMetrics(registry, node);
     Gauge.builder("epochsync.ready", () -> readiness.get().isReady() ? 1 : 0).register(registry);
+    Gauge.builder("epochsync.closed", () -> node.isClosed() ? 1 : 0).register(registry);
     Gauge.builder("epochsync.replicas", () -> statistics.voterCount()).register(registry);
     Gauge.builder("epochsync.waiting.replicas", () -> statistics.waitingVoterCount())
         .register(registry);

@@ -9,7 +9,9 @@ import io.epochsync.cluster.control.replica.ReplicaManager;
 import io.epochsync.cluster.control.rpc.ControllerClient;
 import io.epochsync.cluster.control.rpc.LeaderTable;
 import io.epochsync.cluster.control.state.ClusterState;
+import io.epochsync.cluster.control.state.DetectedLosses;
 import io.epochsync.cluster.control.state.ErasureRecord;
+import io.epochsync.cluster.control.state.HistoryLoss;
 import io.epochsync.cluster.control.state.HistoryRecord;
 import io.epochsync.cluster.control.state.NodeRecord;
 import io.epochsync.cluster.control.state.Placement;
@@ -35,6 +37,8 @@ final class CachedClusterView implements ClusterView {
 
   private final Shard shard;
   private final ErasureRecord erasureRecord;
+  private final LossReporter lossReporter;
+  private final DetectedLosses losses;
   private final int localNode;
   private final ClusterState state;
   private final ReplicaManager replicas;
@@ -49,7 +53,10 @@ final class CachedClusterView implements ClusterView {
       ShardStateCache cache,
       ControllerClient controller,
       ReplicaManager replicas,
-      ErasureRecord erasureRecord) {
+      ErasureRecord erasureRecord,
+      LossReporter lossReporter) {
+    this.lossReporter = lossReporter;
+    losses = lossReporter.cache().getLosses();
     this.shard = shard;
     this.erasureRecord = erasureRecord;
     this.replicas = replicas;
@@ -115,7 +122,12 @@ final class CachedClusterView implements ClusterView {
 
   @Override
   public HistoryRecord getHistory() {
-    return state.getHistory();
+    return losses.getHistory(state);
+  }
+
+  @Override
+  public CompletableFuture<Void> reportLoss(HistoryLoss loss) {
+    return shard.callShard(Shard.MAIN_INDEX, () -> lossReporter.reportLoss(loss));
   }
 
   @Override

@@ -47,6 +47,7 @@ public final class JoinedNode {
       StateCache cache,
       Discovery discovery,
       ReadinessMonitor readiness,
+      CopyCheck copyCheck,
       DataPlane.Factory dataPlaneFactory) {}
 
   private JoinedNode(
@@ -169,6 +170,9 @@ public final class JoinedNode {
     ControllerClient controller = new ControllerClient(loop, rpc, cache);
     context.discovery().startServing(controller);
     new CacheBroadcast(hosts.getFirst(), cache, controller).registerHandler();
+    LossReporter lossReporter = new LossReporter(loop, rpc, cache, controller);
+    lossReporter.registerHandler();
+    context.copyCheck().start(hosts.getFirst(), lossReporter);
     ControllerHost controllerHost =
         new ControllerHost(loop, context.runtime().disk(), rpc, cache, context.config().control());
     List<ShardStateCache> copies =
@@ -183,6 +187,7 @@ public final class JoinedNode {
                     copies.get(index),
                     controller,
                     controllerHost,
+                    lossReporter,
                     storedPartitions))
         .thenApply(
             shards ->

@@ -34,13 +34,16 @@ final class JoinedShard {
     }
   }
 
-  /** {@code controller} and {@code controllerHost} belong to the main shard. */
+  /**
+   * {@code controller}, {@code controllerHost} and {@code lossReporter} belong to the main shard.
+   */
   JoinedShard(
       JoinedNode.Context context,
       RaftHost host,
       ShardStateCache cache,
       ControllerClient controller,
       ControllerHost controllerHost,
+      LossReporter lossReporter,
       Set<Integer> storedPartitions) {
     this.host = host;
     loop = host.getShard().getLoop();
@@ -59,7 +62,12 @@ final class JoinedShard {
     handover = new LeadershipHandover(loop, host.getRpc(), replicas);
     view =
         new CachedClusterView(
-            host.getShard(), cache, controller, replicas, context.cache().getErasureRecord());
+            host.getShard(),
+            cache,
+            controller,
+            replicas,
+            context.cache().getErasureRecord(),
+            lossReporter);
     dataPlane = context.dataPlaneFactory().createDataPlane(host, view);
   }
 

@@ -17,6 +17,10 @@ import org.jspecify.annotations.Nullable;
  *     loses that whole term; null in a cursor of release 0.2.0
  * @param device the device of the token under which the cursor was issued; null in a cursor of
  *     release 0.2.0, and in a page's plan
+ * @param clockMillis the reading of the partition's commit clock at {@code timeline}; null before
+ *     feature level 4
+ * @param previousHistoryId the history before {@code historyId} if the cluster has detected that
+ *     restore itself, and otherwise null
  */
 public record Cursor(
     Timeline.Position timeline,
@@ -29,7 +33,9 @@ public record Cursor(
     @Nullable PartialState partialState,
     @Nullable Long historyId,
     @Nullable List<Timeline.Ancestor> ancestors,
-    @Nullable String device) {
+    @Nullable String device,
+    @Nullable Long clockMillis,
+    @Nullable Long previousHistoryId) {
   /**
    * The progress of a resync, which sends patients in ID order.
    *
@@ -58,11 +64,14 @@ public record Cursor(
         state,
         historyId,
         ancestors,
-        device);
+        device,
+        clockMillis,
+        previousHistoryId);
   }
 
   /** Returns the cursor that a page of this plan has in {@code newHistoryId}. */
-  public Cursor withIssuer(long newHistoryId, @Nullable String newDevice) {
+  public Cursor withIssuer(
+      long newHistoryId, @Nullable Long newPreviousHistoryId, @Nullable String newDevice) {
     return new Cursor(
         timeline,
         membershipEpoch,
@@ -74,6 +83,8 @@ public record Cursor(
         partialState,
         newHistoryId,
         ancestors,
-        newDevice);
+        newDevice,
+        clockMillis,
+        newPreviousHistoryId);
   }
 }

@@ -97,7 +97,9 @@ public record CursorExplanation(
         cursor.partialState(),
         cursor.historyId(),
         cursor.ancestors(),
-        cursor.device());
+        cursor.device(),
+        cursor.clockMillis(),
+        cursor.previousHistoryId());
   }
 
   private static NextPull describePull(

@@ -415,6 +415,8 @@ public final class PagePlanner {
         partialState,
         null,
         partition.getTimelineAncestors(),
+        null,
+        null,
         null);
   }
 

@@ -98,6 +98,8 @@ final class CursorCodecTest {
         stamp % 5 == 0 ? null : new Cursor.PartialState(id, stamp + 7, stamp + 8, id, stamp + 9),
         stamp % 7 == 0 ? null : stamp + 10,
         stamp % 7 == 0 ? null : List.of(new Timeline.Ancestor(stamp + 11, stamp + 12)),
-        stamp % 7 == 0 ? null : id);
+        stamp % 7 == 0 ? null : id,
+        stamp % 7 == 0 ? null : stamp + 13,
+        stamp % 7 == 0 ? null : stamp + 14);
   }
 }

@@ -113,6 +113,8 @@ final class CursorRulesTest {
                   null,
                   null,
                   null,
+                  null,
+                  null,
                   null)));
       assertEvents("resync HISTORY_CHANGED", "state p1 v1", "state p2 v0");
     }

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.epochsync.core.testing.Conditions;
+import java.io.IOException;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -30,15 +32,7 @@ class RestoreApiTest {
     patient = new TestPatient(node);
     patient.importChart();
     writeNote("archived");
-    node.restartNode(
-        data -> {
-          try (Stream<Path> files = Files.walk(data)) {
-            for (Path file : files.toList()) {
-              Files.copy(file, backup.resolve(data.relativize(file)));
-            }
-          }
-        },
-        Map.of());
+    node.restartNode(data -> copyDirectory(data, backup), Map.of());
   }
 
   @AfterEach
@@ -94,11 +88,88 @@ class RestoreApiTest {
   }
 
   @Test
+  void lostCursorClosesTheClusterOncePerRestore() throws Exception {
+    Path secondCopy = backup.resolveSibling("second");
+    copyDirectory(backup, secondCopy);
+    String firstCursor = createLostCursor();
+    restoreDisk(Map.of());
+
+    assertThat(pullAsNurse(firstCursor).statusCode()).isEqualTo(503);
+    assertThat(sendAsNurse("POST /v1/teams/" + patient.id + "/pull", "", Map.of()).statusCode())
+        .isEqualTo(503);
+    openClosedCluster();
+    assertThat(pullAsNurse(firstCursor).body()).contains("history_changed");
+
+    String secondCursor = createLostCursor();
+    Files.move(secondCopy, backup);
+    restoreDisk(Map.of());
+    assertThat(pullAsNurse(secondCursor).statusCode()).isEqualTo(503);
+    openClosedCluster();
+    for (String cursor : List.of(firstCursor, secondCursor)) {
+      assertThat(pullAsNurse(cursor).body()).contains("history_changed");
+    }
+  }
+
+  @Test
+  void cursorOfLostTeamClosesTheCluster() throws Exception {
+    node.callAsAdmin("PUT /v1/admin/teams/lost", "");
+    node.callAsAdmin("PUT /v1/admin/teams/lost/members/" + patient.id + "-nurse", "");
+    String pull = "POST /v1/teams/lost/pull";
+    String cursor = TestNode.parseJson(sendAsNurse(pull, "", Map.of())).get("cursor").asText();
+    restoreDisk(Map.of());
+
+    assertThat(sendAsNurse(pull, "{'cursor':'" + cursor + "'}", Map.of()).statusCode())
+        .isEqualTo(503);
+  }
+
+  @Test
+  void alteredOrForeignLostCursorClosesNothing() throws Exception {
+    String cursor = createLostCursor();
+    restoreDisk(Map.of());
+    byte[] bytes = Base64.getUrlDecoder().decode(cursor);
+
+    for (int index = 0; index < bytes.length; index++) {
+      byte[] altered = bytes.clone();
+      altered[index] ^= 3;
+      String text = Base64.getUrlEncoder().withoutPadding().encodeToString(altered);
+      assertThat(pullAsNurse(text).statusCode()).as("byte %s", index).isEqualTo(200);
+      assertThat(
+              pushWithHistory(
+                  text, patient.formatMutation("k", "'history':0,'baseVersion':0,", VISIT)))
+          .contains("results");
+    }
+    assertThat(
+            node.sendRequest(
+                    "POST /v1/teams/" + patient.id + "/pull",
+                    "{'cursor':'" + cursor + "'}",
+                    node.createDeviceToken(patient.id + "-colleague", "tablet"))
+                .body())
+        .contains("cursor_invalid");
+    assertThat(readStatus().get("isClosed").asBoolean()).isFalse();
+  }
+
+  /** The copy stands for the original cluster, beside which the drill has run. */
+  @Test
+  void cursorOfDeclaredDrillClosesNothing() throws Exception {
+    node.callAsAdmin("POST /v1/admin/cluster/restores", "{'name':'drill'}");
+    openClosedCluster();
+    String cursor = createLostCursor();
+    restoreDisk(Map.of());
+
+    assertThat(pullAsNurse(cursor).body()).contains("history_changed");
+    assertThat(readStatus().get("isClosed").asBoolean()).isFalse();
+  }
+
+  @Test
   void undeclaredRestoreHoldsOnlyWritesOnALostBase() throws Exception {
-    writeNote("lost");
-    String cursor = patient.pullTeam().get("cursor").asText();
+    String cursor = createLostCursor();
     restoreDisk(Map.of());
     writeNote("reissued");
+    assertThat(
+            pushWithHistory(
+                cursor, patient.formatMutation("a", "'history':0,'baseVersion':2,", VISIT)))
+        .contains("closed to tablets");
+    openClosedCluster();
 
     assertThat(
             pushWithHistory(
@@ -251,13 +322,50 @@ class RestoreApiTest {
     assertThat(patient.readNotes()).containsExactly("edited");
   }
 
+  /** Restores as a snapshot of the file system does, after which no file is known to be a copy. */
   private void restoreDisk(Map<String, Object> clusterSettings) throws Exception {
+    try (var markers = Files.newDirectoryStream(backup, "created-*")) {
+      for (Path marker : markers) {
+        Files.delete(marker);
+      }
+    }
+    restoreFiles(clusterSettings);
+  }
+
+  private void restoreFiles(Map<String, Object> clusterSettings) throws Exception {
     node.restartNode(
         data -> {
-          Files.move(data, backup.resolveSibling("lost"));
+          Files.move(data, Files.createTempDirectory(backup.getParent(), "lost").resolve("data"));
           Files.move(backup, data);
         },
         clusterSettings);
+  }
+
+  private static void copyDirectory(Path source, Path target) throws IOException {
+    try (Stream<Path> files = Files.walk(source)) {
+      for (Path file : files.toList()) {
+        Files.copy(file, target.resolve(source.relativize(file)));
+      }
+    }
+  }
+
+  private void openClosedCluster() throws Exception {
+    Conditions.waitUntil("the restore is declared", () -> readStatus().get("isClosed").asBoolean());
+    node.callAsAdmin("POST /v1/admin/cluster/open", "");
+    Conditions.waitUntil(
+        "tablets are served", () -> sendAsNurse("GET /v1/teams", "", Map.of()).statusCode() == 200);
+  }
+
+  private String createLostCursor() throws Exception {
+    writeNote("lost");
+    return TestNode.parseJson(sendAsNurse("POST /v1/teams/" + patient.id + "/pull", "", Map.of()))
+        .get("cursor")
+        .asText();
+  }
+
+  private HttpResponse<String> pullAsNurse(String cursor) throws Exception {
+    return sendAsNurse(
+        "POST /v1/teams/" + patient.id + "/pull", "{'cursor':'" + cursor + "'}", Map.of());
   }
 
   private void writeNote(String note) throws Exception {

@@ -129,6 +129,8 @@ class StorePullTest {
                 null,
                 null,
                 null,
+                null,
+                null,
                 null),
             patient.id,
             patient.id + "-nurse");

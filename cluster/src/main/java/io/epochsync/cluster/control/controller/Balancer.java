@@ -15,6 +15,7 @@ import io.epochsync.cluster.control.state.ClusterState;
 import io.epochsync.cluster.control.state.CursorKeyRing;
 import io.epochsync.cluster.control.state.FeatureLevelRecord;
 import io.epochsync.cluster.control.state.HistoryRecord;
+import io.epochsync.cluster.control.state.InconsistencyRecord;
 import io.epochsync.cluster.control.state.LeaderPenalty;
 import io.epochsync.cluster.control.state.NodeRecord;
 import io.epochsync.cluster.control.state.NodeReport;
@@ -87,7 +88,8 @@ final class Balancer {
 
   /** Returns whether every group is healthy, and no node or replica is due to change. */
   boolean isSettled(Observation current) {
-    return state.getPlacements().stream().allMatch(current::isHealthy)
+    return state.findInconsistency() == null
+        && state.getPlacements().stream().allMatch(current::isHealthy)
         && NodePlanner.planModes(state, current).isEmpty()
         && ReplicaPlanner.planMoves(state, current, config).isSettled();
   }
@@ -232,6 +234,7 @@ final class Balancer {
           TeamRecord _,
           FeatureLevelRecord _,
           HistoryRecord _,
+          InconsistencyRecord _,
           OriginRecord _ -> {}
     }
   }

@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import io.epochsync.cluster.ControlConfig;
 import io.epochsync.cluster.api.ClusterStatus.NodeMode;
 import io.epochsync.cluster.control.planning.FeatureLevelPlanner;
+import io.epochsync.cluster.control.planning.LossPlanner;
 import io.epochsync.cluster.control.planning.NodePlanner;
 import io.epochsync.cluster.control.planning.RestoreStepPlanner;
 import io.epochsync.cluster.control.planning.TeamPlacement;
@@ -16,7 +17,9 @@ import io.epochsync.cluster.control.rpc.LeaderTable;
 import io.epochsync.cluster.control.rpc.OperatorCall;
 import io.epochsync.cluster.control.state.ClusterState;
 import io.epochsync.cluster.control.state.CursorKeyRing;
+import io.epochsync.cluster.control.state.HistoryLoss;
 import io.epochsync.cluster.control.state.HistoryRecord;
+import io.epochsync.cluster.control.state.InconsistencyRecord;
 import io.epochsync.cluster.control.state.NodeDescriptor;
 import io.epochsync.cluster.control.state.NodeRecord;
 import io.epochsync.cluster.control.state.NodeReport;
@@ -119,6 +122,10 @@ final class ControllerLeader {
       case COMMIT_FEATURE_LEVEL ->
           commitFeatureLevel(OperatorCall.CODEC.read(body), body.readVarintAsInt());
       case DECLARE_RESTORE -> declareRestore(OperatorCall.CODEC.read(body), body.readString());
+      case DECLARE_LOSS -> {
+        HistoryLoss loss = HistoryLoss.CODEC.read(body);
+        yield commitChange(() -> LossPlanner.planDeclaration(state, loss, loop.getRandom()));
+      }
       case OPEN_CLUSTER -> commitCall(OperatorCall.CODEC.read(body), this::planOpening);
       case RECORD_CALL -> commitCall(OperatorCall.CODEC.read(body), List::of, body.readBoolean());
       case ADVANCE_RESTORE -> {
@@ -175,6 +182,10 @@ final class ControllerLeader {
 
   private List<StateRecord> planOpening() {
     RestoreStepPlanner.requireRestored(state);
+    InconsistencyRecord inconsistency = state.findInconsistency();
+    if (inconsistency != null) {
+      throw new ApiException(ErrorCode.CONFLICT, inconsistency.describeRefusal());
+    }
     HistoryRecord history = state.getHistory();
     return history.isClosed() ? List.of(new HistoryRecord(history.restores(), false)) : List.of();
   }

@@ -3,6 +3,7 @@ package io.epochsync.cluster.control.rpc;
 import io.epochsync.cluster.RpcTypes;
 import io.epochsync.cluster.api.AdminCall;
 import io.epochsync.cluster.api.ClusterStatus;
+import io.epochsync.cluster.control.state.HistoryLoss;
 import io.epochsync.cluster.control.state.NodeDescriptor;
 import io.epochsync.cluster.control.state.NodeReport;
 import io.epochsync.cluster.control.state.Observation;
@@ -109,6 +110,12 @@ public final class ControllerClient {
   public CompletableFuture<RecentCalls.Call> declareRestore(AdminCall call, String name) {
     return new OperatorExchange(loop, this, call)
         .sendRequest(ControllerRequest.Type.DECLARE_RESTORE, new ByteWriter().writeString(name));
+  }
+
+  public CompletableFuture<Void> declareLoss(HistoryLoss loss) {
+    return runCommand(
+        ControllerRequest.Type.DECLARE_LOSS,
+        new ByteWriter().writeRaw(HistoryLoss.CODEC.encode(loss)));
   }
 
   public CompletableFuture<RecentCalls.Call> openCluster(AdminCall call) {

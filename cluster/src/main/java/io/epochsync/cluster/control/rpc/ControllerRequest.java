@@ -42,7 +42,9 @@ public record ControllerRequest(Type type, long knownVersion, byte[] body) {
     /** A {@code ClusterManifest.Step}. */
     ADVANCE_RESTORE,
     /** An {@link OperatorCall} that has run without the controller, and whether it was a change. */
-    RECORD_CALL
+    RECORD_CALL,
+    /** A {@code HistoryLoss}. */
+    DECLARE_LOSS
   }
 
   public static ControllerRequest decode(byte[] bytes) {

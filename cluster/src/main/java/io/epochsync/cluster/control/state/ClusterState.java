@@ -46,6 +46,7 @@ public final class ClusterState {
   private long digest;
   private volatile List<String> clientUrls = List.of();
   private volatile HistoryRecord history = HistoryRecord.INITIAL;
+  private volatile @Nullable InconsistencyRecord inconsistency;
   private volatile @Nullable OriginRecord origin;
 
   /** Any thread may call this method. */
@@ -55,6 +56,11 @@ public final class ClusterState {
 
   public @Nullable OriginRecord findOrigin() {
     return origin;
+  }
+
+  /** Any thread may call this method. */
+  public @Nullable InconsistencyRecord findInconsistency() {
+    return inconsistency;
   }
 
   /** Returns whether a restore must still fill the cluster. Any thread may call this method. */
@@ -244,6 +250,7 @@ public final class ClusterState {
     switch (record) {
       case ClusterSettings newSettings -> settings = newSettings;
       case HistoryRecord newHistory -> history = newHistory;
+      case InconsistencyRecord newInconsistency -> inconsistency = newInconsistency;
       case OriginRecord newOrigin -> origin = newOrigin;
       case RecentCalls calls -> recentCalls = calls;
       case CursorKeyRing ring -> cursorKeys = ring;

@@ -1,6 +1,7 @@
 package io.epochsync.cluster.control.state;
 
 import io.epochsync.consensus.RestoreNames;
+import io.epochsync.core.cursor.Cursor;
 import io.epochsync.core.model.Lists;
 import io.epochsync.core.model.RecordCodec;
 import io.epochsync.protocol.ApiException;
@@ -8,6 +9,8 @@ import io.epochsync.protocol.ByteReader;
 import io.epochsync.protocol.ByteWriter;
 import io.epochsync.protocol.ErrorCode;
 import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +20,10 @@ import org.jspecify.annotations.Nullable;
  */
 public record HistoryRecord(List<Restore> restores, boolean isClosed) implements StateRecord {
   public static final HistoryRecord INITIAL = new HistoryRecord(List.of(), false);
+
+  /** Starts the name of a restore that the cluster or its backup has detected. */
+  private static final String DETECTED_PREFIX = "detected-by-";
+
   private static final RecordCodec<HistoryRecord> CODEC = RecordCodec.of(HistoryRecord.class);
 
   /**
@@ -74,6 +81,30 @@ public record HistoryRecord(List<Restore> restores, boolean isClosed) implements
       previousId = restore.id;
     }
     return null;
+  }
+
+  /** Returns the value of {@link Cursor#previousHistoryId} for this history. */
+  public @Nullable Long findPreviousId() {
+    if (restores.isEmpty() || !restores.getLast().name.startsWith(DETECTED_PREFIX)) {
+      return null;
+    }
+    return restores.size() == 1 ? 0 : restores.get(restores.size() - 2).id;
+  }
+
+  /**
+   * Returns whether no declaration explains the loss of {@code cursor}. An unknown history that an
+   * operator has declared can be that of a drill beside this cluster.
+   */
+  public boolean isUndeclaredIfLost(Cursor cursor) {
+    long id = getId();
+    return Objects.requireNonNullElse(cursor.historyId(), 0L) == id
+        || Objects.equals(cursor.previousHistoryId(), id);
+  }
+
+  /** Returns the closed history that follows a loss of {@code kind}. */
+  public HistoryRecord withDetectedRestore(HistoryLoss.Kind kind, RandomGenerator random) {
+    String name = DETECTED_PREFIX + kind.name().toLowerCase(Locale.ROOT) + "-" + formatId();
+    return withRestore(Restore.create(name, false, random));
   }
 
   /** Returns the closed history that {@code restore} starts. */

@@ -29,6 +29,7 @@ public final class StateCache {
   public static final long NO_DISK_ID = 0;
 
   private final ClusterState state = new ClusterState();
+  private final DetectedLosses losses = new DetectedLosses();
   private final List<Runnable> topologyListeners = new ArrayList<>();
   private final List<Consumer<byte[]>> changeListeners = new ArrayList<>();
   private final EventLoop loop;
@@ -88,6 +89,11 @@ public final class StateCache {
   /** Returns the live copy. Change it only through {@link #applyChanges}. */
   public ClusterState getState() {
     return state;
+  }
+
+  /** Any thread may call this method. */
+  public DetectedLosses getLosses() {
+    return losses;
   }
 
   public LevelRange getSupportedLevels() {

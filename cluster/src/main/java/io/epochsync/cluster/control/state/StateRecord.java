@@ -16,7 +16,8 @@ public sealed interface StateRecord
         FeatureLevelRecord,
         RecentCalls,
         HistoryRecord,
-        OriginRecord {
+        OriginRecord,
+        InconsistencyRecord {
   /** The ordinals are part of the format, so new types go last. */
   enum Type {
     SETTINGS,
@@ -27,7 +28,8 @@ public sealed interface StateRecord
     FEATURE_LEVEL,
     RECENT_CALLS,
     HISTORY,
-    ORIGIN
+    ORIGIN,
+    INCONSISTENCY
   }
 
   Type getType();
@@ -48,6 +50,7 @@ public sealed interface StateRecord
       case PLACEMENT -> Placement.readContent(reader);
       case RECENT_CALLS -> RecentCalls.readContent(reader);
       case ORIGIN -> OriginRecord.readContent(reader);
+      case INCONSISTENCY -> InconsistencyRecord.readContent(reader);
       case HISTORY -> HistoryRecord.readContent(reader);
       case TEAM -> TeamRecord.readContent(reader);
       case CURSOR_KEYS -> CursorKeyRing.readContent(reader);

@@ -57,6 +57,9 @@ final class HistoryCheck {
   /** The value of {@link Mutation.Recovery#restoreId} for each lost history. */
   private final Map<History, Long> restoreIds = new HashMap<>();
 
+  /** The histories that a leader or the controller has answered for as lost. */
+  private final List<History> lostHistories = new ArrayList<>();
+
   /** The lost histories that share a part with their team's. */
   private final Map<History, Divergence> divergences = new HashMap<>();
 
@@ -108,8 +111,25 @@ final class HistoryCheck {
         unconfirmed.keySet().stream()
             .collect(Collectors.groupingBy(History::team, TreeMap::new, Collectors.toList()));
     return Futures.callAll(List.copyOf(byTeam.values()), this::askLeader)
+        .thenCompose(_ -> closeIfUndeclared())
         .thenCompose(_ -> Futures.callAll(groupPatients().entrySet(), this::readRestoredVersions))
         .thenCompose(_ -> isConfirmed() ? push.apply(plan) : pushChecked(plan.mutations, push));
+  }
+
+  /** Fails if a lost cursor with a valid HMAC has closed the cluster. */
+  private CompletableFuture<Void> closeIfUndeclared() {
+    for (History history : lostHistories) {
+      Cursor cursor = cursors.decode(history.cursor(), history.team(), caller.user());
+      if (cursor != null && view.getHistory().isUndeclaredIfLost(cursor)) {
+        return new LostCursorCheck(view, router).closeIfUndeclared(history.team(), cursor);
+      }
+    }
+    return CompletableFuture.allOf();
+  }
+
+  private void markLost(History history) {
+    restoreIds.put(history, UNKNOWN_RESTORE);
+    lostHistories.add(history);
   }
 
   private boolean isConfirmed() {
@@ -144,7 +164,7 @@ final class HistoryCheck {
               if (team.isPresent()) {
                 return readDivergences(team.get(), histories);
               }
-              histories.forEach(history -> restoreIds.put(history, UNKNOWN_RESTORE));
+              histories.forEach(this::markLost);
               return CompletableFuture.allOf();
             })
         .thenRun(() -> histories.forEach(unconfirmed::remove))
@@ -164,7 +184,7 @@ final class HistoryCheck {
               for (int index = 0; index < histories.size(); index++) {
                 Timeline.TeamPosition position = answer.verdicts().get(index).divergence();
                 if (position != null) {
-                  restoreIds.put(histories.get(index), UNKNOWN_RESTORE);
+                  markLost(histories.get(index));
                   if (!position.equals(Timeline.TeamPosition.EMPTY)) {
                     divergences.put(histories.get(index), new Divergence(team, position));
                   }

@@ -59,6 +59,7 @@ final class PullSession implements GatedTransmission.Sender {
   private final SharedBuilds builds;
   private final PageMemory pageMemory;
   private final DeviceConfirmations devices;
+  private final LostCursorCheck lostCursors;
   private final ReaderBalancer balancer;
   private final PullPlanner planner;
   private final StreamKeepalive keepalive;
@@ -113,6 +114,7 @@ final class PullSession implements GatedTransmission.Sender {
       AdmissionQueue changePages,
       AdmissionQueue resyncPages,
       DeviceConfirmations devices,
+      LostCursorCheck lostCursors,
       ReaderBalancer balancer,
       PartitionReplica replica,
       Pull pull,
@@ -123,6 +125,7 @@ final class PullSession implements GatedTransmission.Sender {
     this.builds = builds;
     this.pageMemory = pageMemory;
     this.devices = devices;
+    this.lostCursors = lostCursors;
     this.replica = replica;
     this.pull = pull;
     this.position = position;
@@ -156,7 +159,11 @@ final class PullSession implements GatedTransmission.Sender {
     }
     Futures.onComplete(
         loop,
-        replica.leases.acquire().thenCompose(_ -> recordPull()),
+        replica
+            .leases
+            .acquire()
+            .thenCompose(_ -> lostCursors.checkPosition(replica, teamName, position))
+            .thenCompose(_ -> recordPull()),
         _ -> loop.executeBulk(waiter),
         pull::fail);
   }
@@ -339,7 +346,8 @@ final class PullSession implements GatedTransmission.Sender {
         PageFrame.of(
             FrameCodec.encodePageEnd(
                 cursors.encode(
-                    cursor.withIssuer(history.getId(), authenticatedDevice),
+                    cursor.withIssuer(
+                        history.getId(), history.findPreviousId(), authenticatedDevice),
                     teamName,
                     reader.user()),
                 hasMore)));

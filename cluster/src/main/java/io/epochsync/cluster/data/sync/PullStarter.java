@@ -17,6 +17,7 @@ import io.epochsync.core.cursor.CursorCodec;
 import io.epochsync.core.cursor.StartPosition;
 import io.epochsync.core.model.Hashes;
 import io.epochsync.protocol.Event;
+import java.util.concurrent.CompletableFuture;
 
 /** Checks the cursor and the team of each pull, and starts its session. Owned by the event loop. */
 public final class PullStarter {
@@ -31,6 +32,7 @@ public final class PullStarter {
   private final AdmissionQueue changePages;
   private final AdmissionQueue resyncPages;
   private final DeviceConfirmations devices;
+  private final LostCursorCheck lostCursors;
   private final ReaderBalancer balancer;
   private final SyncService dispatcher;
 
@@ -59,6 +61,7 @@ public final class PullStarter {
     this.changePages = changePages;
     this.resyncPages = resyncPages;
     this.devices = devices;
+    lostCursors = new LostCursorCheck(view, router);
     this.balancer = balancer;
     this.dispatcher = dispatcher;
   }
@@ -93,7 +96,18 @@ public final class PullStarter {
         team ->
             team.ifPresentOrElse(
                 found -> startSession(pull, found.partition(), position),
-                () -> pull.deny(loop, Event.RemoveReason.MEMBERSHIP_REVOKED, position)),
+                () -> denyUnknownTeam(pull, position)),
+        pull::fail);
+  }
+
+  /** No team is ever deleted, so a valid cursor of an unknown one is from a lost history. */
+  private void denyUnknownTeam(Pull pull, StartPosition position) {
+    Futures.onComplete(
+        loop,
+        position instanceof StartPosition.At(Cursor cursor)
+            ? lostCursors.closeIfUndeclared(pull.request().team(), cursor)
+            : CompletableFuture.allOf(),
+        _ -> pull.deny(loop, Event.RemoveReason.MEMBERSHIP_REVOKED, position),
         pull::fail);
   }
 
@@ -117,6 +131,7 @@ public final class PullStarter {
                     changePages,
                     resyncPages,
                     devices,
+                    lostCursors,
                     balancer,
                     replica,
                     pull,
