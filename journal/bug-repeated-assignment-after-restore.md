@@ -27,3 +27,5 @@ Format: one operation, and a nullable member of the directory's row.
 
 One ambiguity cannot be removed. Take the history "south without a version, north with version 5". Its repeat, and a new move to south that a duplicate of version 5
 follows, are the same calls on the same state, and need opposite results. The repeat is part of the documented procedure, so it wins, and the manual says to pause the system of record.
+
+No rule on the calls can separate the two. The state is the same restored one, and a call has no time or ID except an optional `Idempotency-Key`. So a rule gives both histories one result, and "north" leaks in one as "south" does in the other. The case `duplicate_assignment_while_closed` shows the losing history, and is expected to fail.

@@ -15,7 +15,7 @@ import type { Store } from './store/store.js';
 const MAX_TIMER_MILLIS = 2 ** 31 - 1;
 
 const DEFAULTS = {
-  /** A team that has not synced for this long is not shown until it syncs. Queued writes stay. */
+  /** A team that has not synced for this long is hidden until it has all its removals. Queued writes stay. */
   maxOfflineDurationMillis: 7 * 24 * 3600 * 1000,
   /** The target size of a page, which is what a lost connection can cost. Failures lower it. */
   maxPageBytes: DEFAULT_PAGE_BYTES,

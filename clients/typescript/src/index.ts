@@ -31,5 +31,5 @@ export type {
 } from './protocol/mutation.js';
 export type { Operation, Records } from './protocol/operations.js';
 export { openIndexedDbStore } from './store/indexeddb-store.js';
-export type { Store, WriteBatch } from './store/store.js';
+export type { BootTime, Store, WriteBatch } from './store/store.js';
 export { SyncClient } from './sync-client.js';

@@ -45,7 +45,8 @@ export class SyncClient {
   private isClosed = false;
 
   private constructor(private readonly config: ClientConfig) {
-    this.database = new LocalDatabase(config.store, config, this.listeners);
+    const policy = { ...config, readBootTime: () => config.store.readBootTime?.() };
+    this.database = new LocalDatabase(config.store, policy, this.listeners);
     this.context = new SyncContext(config, this.database, this.listeners);
     this.flushTimer = setInterval(
       () => {

@@ -73,6 +73,60 @@ it('counts the time before and after the clock is set back while it is closed', 
   assert.equal(await client.getPatient(PATIENT), undefined);
 });
 
+/** Returns a synced client, whose store has the uptime `clock.bootTime`, and a function that opens it again. */
+async function syncWithUptime(context, clock) {
+  const path = createPath();
+  let client;
+  const reopenClient = async () => {
+    await client?.close();
+    const store = await openSqliteStore(path);
+    store.readBootTime = () => clock.bootTime;
+    return (client = await openClient(context, {}, { getNowMillis: clock.getNowMillis, store }));
+  };
+  clock.bootTime = { bootId: 'first', uptimeMillis: DAY_MILLIS };
+  await (await reopenClient()).sync();
+  return { client, reopenClient };
+}
+
+for (const isClosed of [false, true]) {
+  it(`counts the time ${isClosed ? 'closed' : 'asleep'} over which the clock is set back`, async (context) => {
+    const clock = createClock();
+    const { client, reopenClient } = await syncWithUptime(context, clock);
+    let current = client;
+    const visibilities = [];
+    for (const dayCount of [3, 6, 8]) {
+      if (isClosed) {
+        await current.close();
+      }
+      clock.bootTime = { bootId: 'first', uptimeMillis: (1 + dayCount) * DAY_MILLIS };
+      current = isClosed ? await reopenClient() : current;
+      visibilities.push(Boolean(await current.getPatient(PATIENT)));
+    }
+
+    assert.deepEqual(visibilities, [true, true, false]);
+  });
+}
+
+for (const [cause, bootTime, dayCount, isVisible] of [
+  ['a reboot', { bootId: 'second', uptimeMillis: 1000 }, 1, true],
+  ['a reboot and a clock that is set back', { bootId: 'second', uptimeMillis: 1000 }, -1, false],
+  ['an uptime that the clock lacks', { bootId: 'second', uptimeMillis: 2 * DAY_MILLIS }, 0, false],
+  ['a clock that is set back without an uptime', undefined, -1, false],
+]) {
+  it(`${isVisible ? 'shows' : 'hides'} its teams after ${cause}`, async (context) => {
+    const clock = createClock();
+    const { client, reopenClient } = await syncWithUptime(context, clock);
+    await client.close();
+    Object.assign(clock, { bootTime, dayCount });
+
+    const reopened = await reopenClient();
+
+    assert.equal(Boolean(await reopened.getPatient(PATIENT)), isVisible);
+    await reopened.sync();
+    assert.ok(await reopened.getPatient(PATIENT));
+  });
+}
+
 for (const hasToken of [true, false]) {
   it(`gets one page of removals after another on a full disk, ${hasToken ? 'with' : 'without'} a token`, async (context) => {
     const store = await openSqliteStore(':memory:');

@@ -1,9 +1,13 @@
 import Database from 'better-sqlite3';
+import { readFileSync } from 'node:fs';
+import { uptime } from 'node:os';
 import { runAsPromise } from '../promises.js';
 import { createSiblingFiles, restrictFileModes } from './node-files.js';
 import type { SqliteDriver, SqlValue } from './sqlite-driver.js';
 import { createSqliteStore } from './sqlite-store.js';
 import type { Store } from './store.js';
+
+const BOOT_ID_PATH = '/proc/sys/kernel/random/boot_id';
 
 /** Opens the SQLite file at `path`, and creates it if it is missing. Only its owner can read it. */
 export function openSqliteStore(path: string): Promise<Store> {
@@ -15,8 +19,20 @@ export function openSqliteStore(path: string): Promise<Store> {
     if (files) {
       restrictFileModes(path);
     }
-    return createSqliteStore(path, createDriver(new Database(path, { timeout: 0 })), files);
+    const bootId = readBootId();
+    const store = createSqliteStore(path, createDriver(new Database(path, { timeout: 0 })), files);
+    store.readBootTime = () => ({ bootId, uptimeMillis: Math.round(uptime() * 1000) });
+    return store;
   });
+}
+
+/** Returns the empty string unless Linux lets this process read the ID. */
+function readBootId(): string {
+  try {
+    return readFileSync(BOOT_ID_PATH, 'ascii').trim();
+  } catch {
+    return '';
+  }
 }
 
 function createDriver(database: Database.Database): SqliteDriver {

@@ -34,6 +34,13 @@ export interface Marker {
   write(isSet: boolean): Promise<void>;
 }
 
+/** A reading of a clock that counts from the start of the operating system, includes sleep, and cannot be set. */
+export interface BootTime {
+  /** Differs after each start of the operating system, or is empty if there is none. */
+  readonly bootId: string;
+  readonly uptimeMillis: number;
+}
+
 /**
  * Durable key-value storage for one user on one device. An open store excludes every other tab or
  * process, and its client makes one call at a time. A call that has timed out must take effect
@@ -64,6 +71,9 @@ export interface Store {
    * Without it, the device never confirms a purge.
    */
   isErasureComplete?(): boolean;
+
+  /** Without it, a wall clock that is set back can hide time asleep or closed from the offline duration. */
+  readBootTime?(): BootTime;
 
   /** Registers the function to call when the platform closes or deletes the open store. */
   setDisconnectListener?(listener: () => void): void;

@@ -76,6 +76,7 @@ class FixtureRunner {
     const policy = {
       getNowMillis: () => this.nowMillis,
       getMonotonicMillis: () => 0,
+      readBootTime: () => ({ bootId: '', uptimeMillis: 0 }),
       maxOfflineDurationMillis: MAX_OFFLINE_DURATION_MILLIS,
       storeTimeoutMillis: 60_000,
     };

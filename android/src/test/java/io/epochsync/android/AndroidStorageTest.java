@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import android.content.Context;
+import io.epochsync.client.runtime.ThreadScheduler;
 import io.epochsync.client.sqlite.TestDatabases;
 import io.epochsync.client.store.StorageException;
 import java.io.IOException;
@@ -11,6 +12,7 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.Test;
 import org.junit.platform.engine.discovery.DiscoverySelectors;
@@ -22,6 +24,7 @@ import org.junit.platform.launcher.listeners.SummaryGeneratingListener;
 import org.junit.runner.RunWith;
 import org.robolectric.RobolectricTestRunner;
 import org.robolectric.RuntimeEnvironment;
+import org.robolectric.shadows.ShadowSystemClock;
 
 /** Runs on the platform's classes and its SQLite, without sqlite-jdbc and zstd-jni. */
 @RunWith(RobolectricTestRunner.class)
@@ -69,5 +72,15 @@ public final class AndroidStorageTest {
   public void refusesNameWithDirectory() {
     assertThatThrownBy(() -> AndroidStorage.open(context, "../files/tablet.db"))
         .hasMessageContaining("expected a file name without a directory");
+  }
+
+  @Test
+  public void countsDeepSleepInBootTime() {
+    try (ThreadScheduler scheduler = new ThreadScheduler()) {
+      long startMillis = scheduler.readBootTime().uptimeMillis();
+      ShadowSystemClock.simulateDeepSleep(Duration.ofDays(8));
+      assertThat(scheduler.readBootTime().uptimeMillis() - startMillis)
+          .isEqualTo(Duration.ofDays(8).toMillis());
+    }
   }
 }

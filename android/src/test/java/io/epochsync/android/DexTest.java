@@ -46,7 +46,9 @@ final class DexTest {
         addInputs(R8Command.builder())
             .addProguardConfiguration(applicationRules, Origin.unknown())
             .build());
-    assertThat(readDex()).contains("zstd-kmp failed").doesNotContain("Lorg/sqlite/");
+    assertThat(readDex())
+        .contains("zstd-kmp failed", "elapsedRealtime")
+        .doesNotContain("Lorg/sqlite/");
   }
 
   private <B extends BaseCompilerCommand.Builder<?, B>> B addInputs(B builder)

@@ -1,5 +1,6 @@
 package io.epochsync.client;
 
+import io.epochsync.client.runtime.BootTime;
 import io.epochsync.client.runtime.Cancellable;
 import io.epochsync.client.runtime.Scheduler;
 import java.util.Comparator;
@@ -26,6 +27,11 @@ final class ManualScheduler implements Scheduler {
   /** If set, a task after {@link #close} is rejected, as by an executor. */
   boolean rejectsTasksAfterClose;
 
+  /** If not set, the platform has no uptime. */
+  boolean hasUptime = true;
+
+  private int bootCount;
+  private long uptimeOffsetMillis = 3_600_000;
   private boolean isClosed;
 
   @Override
@@ -36,6 +42,11 @@ final class ManualScheduler implements Scheduler {
   @Override
   public long getMonotonicMillis() {
     return nowMillis;
+  }
+
+  @Override
+  public BootTime readBootTime() {
+    return hasUptime ? new BootTime("boot-" + bootCount, nowMillis + uptimeOffsetMillis) : null;
   }
 
   @Override
@@ -75,5 +86,16 @@ final class ManualScheduler implements Scheduler {
 
   void shiftWallClock(long millis) {
     wallClockOffsetMillis += millis;
+  }
+
+  /** Advances the wall clock and the uptime, but not the monotonic clock. */
+  void simulateSleep(long millis) {
+    shiftWallClock(millis);
+    uptimeOffsetMillis += millis;
+  }
+
+  void simulateReboot() {
+    bootCount++;
+    uptimeOffsetMillis = -nowMillis;
   }
 }

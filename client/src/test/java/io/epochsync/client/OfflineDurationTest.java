@@ -8,6 +8,8 @@ import io.epochsync.protocol.Operation;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Tests when a team is hidden, and that the listeners learn of each hidden patient. */
 final class OfflineDurationTest extends ScriptedClientTest {
@@ -66,6 +68,74 @@ final class OfflineDurationTest extends ScriptedClientTest {
     }
     scheduler.shiftWallClock(DAY_MILLIS + 1);
     assertThat(client.listTeams()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void countsSleepOverWhichClockIsSetBack(boolean isClosed) {
+    for (long sleepMillis : new long[] {3 * DAY_MILLIS, 4 * DAY_MILLIS, 2000}) {
+      assertThat(client.listTeams()).containsExactly("north");
+      if (isClosed) {
+        client.close();
+      }
+      scheduler.simulateSleep(sleepMillis);
+      scheduler.shiftWallClock(-sleepMillis);
+      if (isClosed) {
+        openClient();
+      }
+    }
+    assertThat(client.listTeams()).isEmpty();
+  }
+
+  @Test
+  void countsUptimeAfterReboot() {
+    client.close();
+    scheduler.simulateReboot();
+    scheduler.simulateSleep(3_600_000);
+    scheduler.shiftWallClock(-3_600_000);
+    openClient();
+    scheduler.simulateSleep(7 * DAY_MILLIS - 3_600_000);
+    assertThat(client.listTeams()).containsExactly("north");
+    scheduler.simulateSleep(1);
+    assertThat(client.listTeams()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void hidesTeamIfClockIsSetBackOverUnmeasuredTime(boolean hasUptime) {
+    client.close();
+    scheduler.hasUptime = hasUptime;
+    scheduler.simulateReboot();
+    scheduler.shiftWallClock(-DAY_MILLIS);
+    openClient();
+    assertThat(client.listTeams()).isEmpty();
+
+    CompletableFuture<Void> sync = startSync();
+    transport.getOpen(PULL).respond(createPage("c2"));
+    assertSucceeded(sync);
+    assertThat(client.listTeams()).containsExactly("north");
+  }
+
+  @Test
+  void hidesTeamWithinDurationWhateverTheClockDoes() {
+    for (int round = 0; round < 200; round++) {
+      CompletableFuture<Void> sync = startSync();
+      transport.getOpen(PULL).respond(createPage("c2"));
+      assertSucceeded(sync);
+      assertThat(client.listTeams()).containsExactly("north");
+      for (int dayCount = 0; dayCount < 7; dayCount++) {
+        boolean isClosed = random.nextBoolean();
+        if (isClosed) {
+          client.close();
+        }
+        scheduler.simulateSleep(DAY_MILLIS + 1000);
+        scheduler.shiftWallClock(random.nextInt(-2, 2) * DAY_MILLIS);
+        if (isClosed) {
+          openClient();
+        }
+      }
+      assertThat(client.listTeams()).isEmpty();
+    }
   }
 
   @Test

@@ -1,5 +1,7 @@
 package io.epochsync.client.runtime;
 
+import org.jspecify.annotations.Nullable;
+
 /** The clocks and timers of a client. */
 public interface Scheduler extends AutoCloseable {
   /** Returns the wall-clock time since the Unix epoch, which can jump. */
@@ -7,6 +9,13 @@ public interface Scheduler extends AutoCloseable {
 
   /** Returns the time since an arbitrary origin, which never decreases. */
   long getMonotonicMillis();
+
+  /**
+   * Returns the operating system's uptime, or null if the platform has no clock that counts sleep.
+   */
+  default @Nullable BootTime readBootTime() {
+    return null;
+  }
 
   /**
    * Runs {@code task} later, never inside this call. Tasks run one at a time, and those with a

@@ -5,6 +5,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The system's clocks, one daemon thread for timers, one for listeners, and one for each blocking
@@ -15,6 +16,8 @@ public final class ThreadScheduler implements Scheduler {
       new ScheduledThreadPoolExecutor(1, new DaemonThreadFactory("epochsync-client"));
   private final ExecutorService listenerExecutor =
       Executors.newSingleThreadExecutor(new DaemonThreadFactory("epochsync-listener"));
+
+  private final BootClock bootClock = new BootClock();
 
   public ThreadScheduler() {
     executor.setRemoveOnCancelPolicy(true);
@@ -29,6 +32,11 @@ public final class ThreadScheduler implements Scheduler {
   @Override
   public long getMonotonicMillis() {
     return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+  }
+
+  @Override
+  public @Nullable BootTime readBootTime() {
+    return bootClock.readBootTime();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.epochsync.client.sqlite;
 
+import io.epochsync.client.runtime.BootTime;
 import io.epochsync.client.store.Identity;
 import io.epochsync.client.store.Storage.ClockRow;
 import io.epochsync.client.store.Storage.MetadataRow;
@@ -23,7 +24,7 @@ final class Schema {
   static final String WRITE_TABLE =
       "CREATE TABLE local_write (sequence INTEGER PRIMARY KEY, data BLOB NOT NULL)";
   private static final String METADATA_TABLE =
-      "CREATE TABLE metadata (id INTEGER PRIMARY KEY, user TEXT, device TEXT, last_key_millis INTEGER NOT NULL, needs_owner_proof INTEGER NOT NULL, store_id TEXT, history TEXT, sent_key_millis INTEGER NOT NULL, clock_millis INTEGER NOT NULL, clock_offset_millis INTEGER NOT NULL)";
+      "CREATE TABLE metadata (id INTEGER PRIMARY KEY, user TEXT, device TEXT, last_key_millis INTEGER NOT NULL, needs_owner_proof INTEGER NOT NULL, store_id TEXT, history TEXT, sent_key_millis INTEGER NOT NULL, clock_millis INTEGER NOT NULL, clock_offset_millis INTEGER NOT NULL, boot_id TEXT, uptime_millis INTEGER NOT NULL)";
   private static final String[] TABLES = {
     "CREATE TABLE team (team TEXT PRIMARY KEY, cursor TEXT, last_sync_millis INTEGER NOT NULL)",
     "CREATE TABLE copy (id INTEGER PRIMARY KEY, team TEXT NOT NULL, patient TEXT NOT NULL, is_partial INTEGER NOT NULL, version INTEGER NOT NULL, through_version INTEGER NOT NULL, base_bytes INTEGER NOT NULL, delta_bytes INTEGER NOT NULL)",
@@ -68,7 +69,9 @@ final class Schema {
             + (version >= STORE_ID_VERSION
                 ? "needs_owner_proof, store_id, history, sent_key_millis, "
                 : "0, NULL, NULL, 0, ")
-            + (version == VERSION ? "clock_millis, clock_offset_millis" : "0, 0");
+            + (version == VERSION
+                ? "clock_millis, clock_offset_millis, boot_id, uptime_millis"
+                : "0, 0, NULL, 0");
     List<MetadataRow> rows =
         version == OLDEST_VERSION
             ? Collections.emptyList()
@@ -84,7 +87,12 @@ final class Schema {
                         row.findString(6),
                         row.findString(7),
                         row.getLong(8),
-                        new ClockRow(row.getLong(9), row.getLong(10))));
+                        new ClockRow(
+                            row.getLong(9),
+                            row.getLong(10),
+                            row.findString(11) == null
+                                ? null
+                                : new BootTime(row.getString(11), row.getLong(12)))));
     MetadataRow metadata = rows.isEmpty() ? MetadataRow.INITIAL : rows.get(0);
     boolean hasUnownedData =
         version < STORE_ID_VERSION
@@ -97,8 +105,9 @@ final class Schema {
 
   static void writeMetadata(SqlConnection connection, MetadataRow row) {
     Identity owner = row.owner();
+    BootTime bootTime = row.clock().bootTime();
     connection.update(
-        "REPLACE INTO metadata VALUES (1, ?, ?, ?, ?, ?, ?, ?, ?, ?)",
+        "REPLACE INTO metadata VALUES (1, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)",
         owner == null ? null : owner.user(),
         owner == null ? null : owner.device(),
         row.lastKeyMillis(),
@@ -107,6 +116,8 @@ final class Schema {
         row.history(),
         row.sentKeyMillis(),
         row.clock().timeMillis(),
-        row.clock().offsetMillis());
+        row.clock().offsetMillis(),
+        bootTime == null ? null : bootTime.bootId(),
+        bootTime == null ? 0L : bootTime.uptimeMillis());
   }
 }

@@ -1,5 +1,6 @@
 package io.epochsync.client.store;
 
+import io.epochsync.client.runtime.BootTime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -45,8 +46,9 @@ public interface Storage extends AutoCloseable {
    * The last saved reading of the clock that measures the offline duration.
    *
    * @param offsetMillis by how much that clock was ahead of the wall clock
+   * @param bootTime the uptime at that reading, or null if the platform had none
    */
-  record ClockRow(long timeMillis, long offsetMillis) {}
+  record ClockRow(long timeMillis, long offsetMillis, @Nullable BootTime bootTime) {}
 
   /**
    * The row that describes the whole store.
@@ -69,7 +71,7 @@ public interface Storage extends AutoCloseable {
       ClockRow clock) {
     /** The value before the first {@link #putMetadata}. */
     public static final MetadataRow INITIAL =
-        new MetadataRow(null, 0, false, null, null, 0, new ClockRow(0, 0));
+        new MetadataRow(null, 0, false, null, null, 0, new ClockRow(0, 0, null));
 
     public MetadataRow withOwner(@Nullable Identity newOwner, boolean needsProof) {
       return new MetadataRow(

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import io.epochsync.client.runtime.BootTime;
 import io.epochsync.client.runtime.Cancellable;
 import io.epochsync.client.runtime.Scheduler;
 import io.epochsync.client.runtime.Transport;
@@ -70,6 +71,11 @@ final class TabletRuntime implements Transport, Scheduler {
   @Override
   public long getMonotonicMillis() {
     return cluster.getScheduler().getTimeMillis();
+  }
+
+  @Override
+  public BootTime readBootTime() {
+    return new BootTime("", cluster.getWallMillis());
   }
 
   @Override
