@@ -117,6 +117,17 @@ for (const [name, server] of serversByBrowser) {
       }
     });
 
+    it('keeps the writes of another page after a return from the back/forward cache', async () => {
+      assert.deepEqual(await server.call('writeAroundPageCache'), {
+        errorName: 'StoreError',
+        records: ['before', 'between', 'after'],
+      });
+    });
+
+    it('leaves a clear marker to the next page when it enters the back/forward cache', async () => {
+      assert.equal(await server.call('readMarkerOfCachedPage'), false);
+    });
+
     for (const release of RELEASES) {
       it(`opens a store of release ${release}`, async () => {
         const dump = JSON.parse(readFileSync(getReleasedFile(release, 'indexeddb.json'), 'utf8'));

@@ -305,7 +305,7 @@ describe('IndexedDB in Chromium', () => {
 
   it('reopens a closed connection', async () => {
     const records = await page.evaluate(() =>
-      globalThis.writeAcrossFault('closed', (store) => store.database.close()),
+      globalThis.writeAcrossFault('closed', (store) => store.connection.database.close()),
     );
     assert.deepEqual(records, ['before', 'after']);
   });
@@ -342,7 +342,7 @@ describe('IndexedDB in Chromium', () => {
     const records = await page.evaluate(() =>
       globalThis.writeAcrossFault('blocked', async (store) => {
         let isBlocking = true;
-        const table = store.database.transaction('metadata', 'readwrite').objectStore('metadata');
+        const table = store.connection.database.transaction('metadata', 'readwrite').objectStore('metadata');
         const extendTransaction = () => isBlocking && (table.count().onsuccess = extendTransaction);
         extendTransaction();
         const batch = { isEmpty: () => false, metadata: [['mutation/0', null]], segments: [] };

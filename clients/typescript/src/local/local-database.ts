@@ -35,6 +35,9 @@ export class LocalDatabase {
   private needsReload = false;
   private deferredActions: DeferrableAction[] = [];
   private lastSyncSuccessMillis = 0;
+  private user: string | undefined;
+  /** The patients of the state before a suspension, until the store has been read again. */
+  private outdatedPatients: string[] | undefined;
   private isClosed = false;
 
   constructor(
@@ -62,27 +65,8 @@ export class LocalDatabase {
    * @param user the owner that the application names
    */
   open(user?: string): Promise<void> {
-    return this.runExclusive(async () => {
-      const storedState = await this.loadState();
-      const owner = user === undefined ? undefined : { user };
-      if (owner) {
-        storedState.device.checkOwner(owner);
-      }
-      if (await this.removalMarker.readInitialValue()) {
-        this.deferredActions.push((state) => state.hideTeams(state.replica.teams.keys()));
-      }
-      if (await this.identityMarker.readInitialValue()) {
-        this.deferredActions.push((state) => state.device.refuseUnknownIdentity());
-      }
-      this.state = this.deferredActions.length > 0 ? this.createState() : storedState;
-      const storeId = createKey(Date.now());
-      await this.runDeferrable((state) => {
-        state.device.setStoreId(storeId);
-        state.device.bindOwner(owner);
-        state.addMissingHistories();
-      });
-      await this.trySaveClock();
-    });
+    this.user = user;
+    return this.runExclusive(() => this.readStore());
   }
 
   /** Runs `action`, which must change nothing. */
@@ -166,6 +150,10 @@ export class LocalDatabase {
     return this.mutex.runWithPermit(async () => {
       if (!this.isClosed) {
         this.isClosed = true;
+        if (this.isOutdated()) {
+          this.state = undefined;
+          this.deferredActions = [];
+        }
         await this.trySaveClock();
         if (this.deferredActions.length > 0 || this.state?.queue.isEmpty() === false) {
           // An empty transaction detects a deleted database, and then stores the writes again.
@@ -181,9 +169,61 @@ export class LocalDatabase {
   }
 
   private runExclusive<T>(action: () => Promise<T>): Promise<T> {
-    return this.mutex.runWithPermit(() =>
-      this.isClosed ? Promise.reject(new ClientClosedError()) : action(),
-    );
+    return this.mutex.runWithPermit(async () => {
+      if (this.isClosed) {
+        throw new ClientClosedError();
+      }
+      if (this.isOutdated()) {
+        await this.resumeStore();
+      }
+      return action();
+    });
+  }
+
+  private async readStore(): Promise<void> {
+    const { user } = this;
+    const storedState = await this.loadState();
+    const owner = user === undefined ? undefined : { user };
+    if (owner) {
+      storedState.device.checkOwner(owner);
+    }
+    if (await this.removalMarker.readInitialValue()) {
+      this.deferredActions.push((state) => state.hideTeams(state.replica.teams.keys()));
+    }
+    if (await this.identityMarker.readInitialValue()) {
+      this.deferredActions.push((state) => state.device.refuseUnknownIdentity());
+    }
+    this.state = this.deferredActions.length > 0 ? this.createState() : storedState;
+    const storeId = createKey(Date.now());
+    await this.runDeferrable((state) => {
+      state.device.setStoreId(storeId);
+      state.device.bindOwner(owner);
+      state.addMissingHistories();
+    });
+    await this.trySaveClock();
+  }
+
+  /** Returns whether another client may have changed the store since it was read. */
+  private isOutdated(): boolean {
+    return this.outdatedPatients !== undefined || this.store.isSuspended();
+  }
+
+  /** Starts again from the store's rows and markers, as a new process does. */
+  private async resumeStore(): Promise<void> {
+    const patients = (this.outdatedPatients ??= listShownPatients(this.state));
+    this.state = undefined;
+    this.metadata = new Map();
+    this.deferredActions = [];
+    this.lastSyncSuccessMillis = 0;
+    if (this.store.isSuspended()) {
+      await this.store.resume();
+    }
+    await this.readStore();
+    this.outdatedPatients = undefined;
+    this.listeners.emit('change', {
+      patients: [...new Set([...patients, ...listShownPatients(this.state)])],
+    });
+    this.listeners.emit('requeue', undefined);
   }
 
   /** Stores that a team is hidden, so that setting the clock back does not show it again. */
@@ -311,10 +351,7 @@ export class LocalDatabase {
     }
     this.metadata = new Map(metadata);
     const state = this.createState();
-    const patients = [previous, state].flatMap((source) => [
-      ...source.listPatients(source.listVisibleTeams()),
-      ...source.queue.listPatients(),
-    ]);
+    const patients = [previous, state].flatMap(listShownPatients);
     this.listeners.emit('change', { patients: [...new Set(patients)] });
     return state;
   }
@@ -345,6 +382,13 @@ export class LocalDatabase {
       this.listeners.emit('outdatedCopy', undefined);
     }
   }
+}
+
+/** Returns the patients that `state` shows, or of which it lists a write. */
+function listShownPatients(state: LocalState | undefined): string[] {
+  return state
+    ? [...state.listPatients(state.listVisibleTeams()), ...state.queue.listPatients()]
+    : [];
 }
 
 function hasSameRows(

@@ -75,6 +75,8 @@ export interface BrowserMarkers {
   createMarker(name: string): Marker;
   /** Adds the rows that the markers need to a transaction on the table `segments`. */
   writeRows?(segments: IDBObjectStore): void;
+  /** Closes the markers within the current task. */
+  abandon(): void;
   close(): Promise<void>;
 }
 
@@ -88,7 +90,9 @@ export class MarkerWorker implements BrowserMarkers {
     new Blob([WORKER_SOURCE], { type: 'text/javascript' }),
   );
   private readonly worker = new Worker(this.url);
+  private failRequests: (response: MarkerResponse) => void = () => undefined;
   private readonly failure = new Promise<MarkerResponse>((resolve) => {
+    this.failRequests = resolve;
     this.worker.onerror = () =>
       resolve({ error: 'its worker did not start; the page must allow worker-src blob:' });
   });
@@ -116,7 +120,12 @@ export class MarkerWorker implements BrowserMarkers {
   async close(): Promise<void> {
     const request = this.sendRequest({ action: 'close', fileName: '' });
     await awaitResource(request, 'the marker worker', () => undefined).catch(() => undefined);
+    this.abandon();
+  }
+
+  abandon(): void {
     this.worker.terminate();
+    this.failRequests({ error: 'its worker has ended' });
     URL.revokeObjectURL(this.url);
   }
 

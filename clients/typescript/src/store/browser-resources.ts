@@ -22,7 +22,8 @@ export function tryAcquireLock(name: string): Promise<ReleaseLock | undefined> {
         await new Promise<void>((release) => {
           resolve(async () => {
             release();
-            await released;
+            // The browser can have taken the lock away.
+            await released.catch(() => undefined);
           });
         });
       },

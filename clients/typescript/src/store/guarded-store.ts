@@ -38,6 +38,15 @@ export class GuardedStore implements Store {
     return this.store.isErasureComplete?.() ?? false;
   }
 
+  isSuspended(): boolean {
+    return this.store.isSuspended?.() ?? false;
+  }
+
+  resume(): Promise<void> {
+    this.lastTimeout = undefined;
+    return this.runCall('resume', 0, async () => this.store.resume?.());
+  }
+
   close(): Promise<void> {
     this.lastTimeout = undefined;
     return this.runCall('close', 0, () => this.store.close());

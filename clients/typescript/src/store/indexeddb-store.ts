@@ -9,6 +9,19 @@ import type { Marker, Store, WriteBatch } from './store.js';
 
 const SCHEMA_VERSION = 1;
 
+/** The lock of the page that has just been left can outlast the return to this one. */
+const MAX_RESUME_ATTEMPTS = 20;
+const LOCK_RETRY_MILLIS = 50;
+
+/** What a store holds while it excludes the other pages. */
+interface Connection {
+  database: IDBDatabase;
+  readonly markers: BrowserMarkers;
+  readonly removalMarker: Marker;
+  readonly identityMarker: Marker;
+  readonly releaseLock: ReleaseLock;
+}
+
 /**
  * Opens the IndexedDB database `name`, and creates it if it is missing. A Web Lock excludes other
  * tabs, so the page needs a secure context: HTTPS or localhost.
@@ -19,19 +32,46 @@ export async function openIndexedDbStore(name: string): Promise<Store> {
       'openIndexedDbStore requires the Web Locks API: a browser page on HTTPS or localhost',
     );
   }
-  const releaseLock = await tryAcquireLock(`epochsync:${name}`);
-  if (!releaseLock) {
-    throw new Error(`store ${name} is already open in this or another tab`);
+  const store = new IndexedDbStore(name);
+  try {
+    await store.connect(1);
+  } catch (error) {
+    await store.close();
+    throw error;
   }
-  const storage = navigator.storage as Partial<StorageManager> | undefined;
   // Otherwise the browser may evict queued writes. It is not awaited, because Firefox asks the user.
-  storage?.persist?.().catch(() => undefined);
+  getStorageManager()
+    ?.persist?.()
+    .catch(() => undefined);
+  return store;
+}
+
+function getStorageManager(): Partial<StorageManager> | undefined {
+  return navigator.storage;
+}
+
+async function openConnection(name: string, maxLockAttempts: number): Promise<Connection> {
+  let releaseLock;
+  for (let attempt = 1; !(releaseLock = await tryAcquireLock(`epochsync:${name}`)); attempt++) {
+    if (attempt === maxLockAttempts) {
+      throw new Error(`store ${name} is already open in this or another tab`);
+    }
+    await new Promise((resolve) => setTimeout(resolve, LOCK_RETRY_MILLIS));
+  }
   let database: IDBDatabase | undefined;
   try {
     database = await openDatabase(name);
     // WebKitGTK has no origin private file system.
-    const markers = storage?.getDirectory ? new MarkerWorker() : await startSession(database);
-    return new IndexedDbStore(markers, database, releaseLock);
+    const markers = getStorageManager()?.getDirectory
+      ? new MarkerWorker()
+      : await startSession(database);
+    return {
+      database,
+      markers,
+      removalMarker: markers.createMarker(`epochsync-removals:${name}`),
+      identityMarker: markers.createMarker(`epochsync-identity:${name}`),
+      releaseLock,
+    };
   } catch (error) {
     database?.close();
     await releaseLock();
@@ -57,31 +97,54 @@ async function startSession(database: IDBDatabase): Promise<BrowserMarkers> {
   return new SessionMarkers(session, previousSession);
 }
 
+/** A page loses its Web Locks in WebKit's back/forward cache, so the store is suspended there. */
 class IndexedDbStore implements Store {
-  readonly removalMarker: Marker;
-  readonly identityMarker: Marker;
+  readonly removalMarker = this.createMarker('removalMarker');
+  readonly identityMarker = this.createMarker('identityMarker');
+  private connection: Connection | undefined;
+  private disconnectListener: (() => void) | null = null;
   private hasReadMetadata = false;
-  private isClosed = false;
+  private isPageCached = false;
+  private suspensionCount = 0;
 
-  constructor(
-    private readonly markers: BrowserMarkers,
-    private database: IDBDatabase,
-    private readonly releaseLock: ReleaseLock,
-  ) {
-    this.removalMarker = markers.createMarker(`epochsync-removals:${database.name}`);
-    this.identityMarker = markers.createMarker(`epochsync-identity:${database.name}`);
+  constructor(private readonly name: string) {
+    // These precede the application's listeners, which can call the client.
+    globalThis.addEventListener('pagehide', this.handlePageHide, true);
+    globalThis.addEventListener('pageshow', this.handlePageShow, true);
+  }
+
+  async connect(maxLockAttempts: number): Promise<void> {
+    const { suspensionCount } = this;
+    const connection = this.isPageCached
+      ? undefined
+      : await openConnection(this.name, maxLockAttempts);
+    if (!connection || suspensionCount !== this.suspensionCount) {
+      abandonConnection(connection);
+      throw this.createSuspensionError();
+    }
+    connection.database.onclose = this.disconnectListener;
+    this.connection = connection;
+    this.hasReadMetadata = false;
+  }
+
+  isSuspended(): boolean {
+    return !this.connection;
+  }
+
+  resume(): Promise<void> {
+    return this.connect(MAX_RESUME_ATTEMPTS);
   }
 
   async readMetadata(): Promise<Map<string, string>> {
     // The client reads the metadata again only after a failure, which a new connection can cure.
     // No other call reopens the database, because its content may have changed in the meantime.
     if (this.hasReadMetadata) {
-      this.database.close();
-      const { name, onclose } = this.database;
-      this.database = await openDatabase(name);
-      this.database.onclose = onclose;
-      if (this.isClosed) {
-        this.database.close();
+      const connection = this.getConnection();
+      connection.database.close();
+      connection.database = await openDatabase(this.name);
+      connection.database.onclose = this.disconnectListener;
+      if (connection !== this.connection) {
+        connection.database.close();
       }
     }
     this.hasReadMetadata = true;
@@ -126,7 +189,7 @@ class IndexedDbStore implements Store {
           }
         }
       }
-      this.markers.writeRows?.(transaction.objectStore('segments'));
+      this.getConnection().markers.writeRows?.(transaction.objectStore('segments'));
     } catch (error) {
       // Otherwise the requests that were already made would commit by themselves.
       transaction.abort();
@@ -136,25 +199,79 @@ class IndexedDbStore implements Store {
   }
 
   setDisconnectListener(listener: () => void): void {
-    this.database.onclose = listener;
+    this.disconnectListener = listener;
+    if (this.connection) {
+      this.connection.database.onclose = listener;
+    }
   }
 
   async close(): Promise<void> {
-    this.isClosed = true;
-    this.database.close();
-    await this.markers.close();
-    await this.releaseLock();
+    globalThis.removeEventListener('pagehide', this.handlePageHide, true);
+    globalThis.removeEventListener('pageshow', this.handlePageShow, true);
+    const connection = this.takeConnection();
+    connection?.database.close();
+    await connection?.markers.close();
+    await connection?.releaseLock();
+  }
+
+  private readonly handlePageHide = ({ persisted }: PageTransitionEvent): void => {
+    if (persisted) {
+      this.isPageCached = true;
+      abandonConnection(this.takeConnection());
+    }
+  };
+
+  private readonly handlePageShow = (): void => {
+    if (this.isPageCached) {
+      this.isPageCached = false;
+      // The application's own listeners can first close this store and open another.
+      setTimeout(() => this.disconnectListener?.());
+    }
+  };
+
+  private takeConnection(): Connection | undefined {
+    const { connection } = this;
+    this.connection = undefined;
+    this.suspensionCount++;
+    return connection;
+  }
+
+  private getConnection(): Connection {
+    if (!this.connection) {
+      throw this.createSuspensionError();
+    }
+    return this.connection;
+  }
+
+  private createSuspensionError(): StoreError {
+    return new StoreError(
+      'failed',
+      `store ${this.name} is closed, or its page was in the back/forward cache`,
+    );
+  }
+
+  private createMarker(member: 'removalMarker' | 'identityMarker'): Marker {
+    return {
+      read: async () => this.getConnection()[member].read(),
+      write: async (isSet) => this.getConnection()[member].write(isSet),
+    };
   }
 
   private beginTransaction(mode: IDBTransactionMode): IDBTransaction {
+    const { database } = this.getConnection();
     try {
-      return this.database.transaction(TABLES, mode, { durability: 'strict' });
+      return database.transaction(TABLES, mode, { durability: 'strict' });
     } catch (cause) {
-      throw new StoreError('closed', `the connection to store ${this.database.name} is closed`, {
-        cause,
-      });
+      throw new StoreError('closed', `the connection to store ${this.name} is closed`, { cause });
     }
   }
+}
+
+/** Releases `connection` without waiting, because a cached page runs no further task. */
+function abandonConnection(connection: Connection | undefined): void {
+  connection?.database.close();
+  connection?.markers.abandon();
+  void connection?.releaseLock();
 }
 
 async function openDatabase(name: string): Promise<IDBDatabase> {

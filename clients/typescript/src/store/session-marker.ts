@@ -47,18 +47,17 @@ export class SessionMarkers implements BrowserMarkers {
     segments.put(this.session, SESSION_KEY);
   }
 
-  close(): Promise<void> {
+  abandon(): void {
     globalThis.removeEventListener('pagehide', this.handlePageHide);
     this.endSession();
+  }
+
+  close(): Promise<void> {
+    this.abandon();
     return Promise.resolve();
   }
 
-  /** A page in the back/forward cache can continue its session. */
-  private readonly handlePageHide = ({ persisted }: PageTransitionEvent): void => {
-    if (!persisted) {
-      this.endSession();
-    }
-  };
+  private readonly handlePageHide = (): void => this.endSession();
 
   private endSession(): void {
     try {

@@ -75,7 +75,13 @@ export interface Store {
   /** Without it, a wall clock that is set back can hide time asleep or closed from the offline duration. */
   readBootTime?(): BootTime;
 
-  /** Registers the function to call when the platform closes or deletes the open store. */
+  /** Returns whether the store has stopped excluding other clients. Its calls then fail until `resume`. */
+  isSuspended?(): boolean;
+
+  /** Opens a suspended store again. Another client may have changed it. */
+  resume?(): Promise<void>;
+
+  /** Registers the function to call when the platform closes or deletes the open store, or it can resume. */
   setDisconnectListener?(listener: () => void): void;
   close(): Promise<void>;
 }

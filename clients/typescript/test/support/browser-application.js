@@ -1,4 +1,4 @@
-import { openIndexedDbStore } from '../../dist/index.js';
+import { openIndexedDbStore, SyncClient } from '../../dist/index.js';
 import { createApplication, serveCalls } from './platform-application.js';
 import { inspectStore, restoreIndexedDb } from './released-store.js';
 
@@ -35,6 +35,50 @@ const application = {
     await navigator.locks.request('epochsync:unloaded', () => undefined);
     const store = await openIndexedDbStore('unloaded');
     return store.removalMarker.read().finally(() => store.close());
+  },
+  /** Writes in a client, in a second one while the first one's page is cached, and in the first again. */
+  writeAroundPageCache: async () => {
+    const openClient = async () =>
+      SyncClient.open({
+        baseUrls: [location.origin],
+        getToken: () => '',
+        store: await openIndexedDbStore('cached'),
+      });
+    const writeNote = (client, record) =>
+      client.write({ patient: 'p1', operations: [{ op: 'create', record }] });
+    const dispatchTransition = (type) =>
+      globalThis.dispatchEvent(new PageTransitionEvent(type, { persisted: true }));
+    const first = await openClient();
+    await writeNote(first, 'before');
+    dispatchTransition('pagehide');
+    await navigator.locks.request(
+      'epochsync:cached',
+      { signal: AbortSignal.timeout(30_000) },
+      () => undefined,
+    );
+    const second = await openClient();
+    await writeNote(second, 'between');
+    dispatchTransition('pageshow');
+    const errorName = await writeNote(first, 'refused').catch(({ name }) => name);
+    await second.close();
+    await writeNote(first, 'after');
+    await first.close();
+    const third = await openClient();
+    const writes = await third.listWrites().finally(() => third.close());
+    return { errorName, records: writes.map(({ operations }) => operations[0].record) };
+  },
+  /** Returns the marker that the next page reads while a page with a clear one is cached. */
+  readMarkerOfCachedPage: async () => {
+    const cached = await openIndexedDbStore('cached-marker');
+    await cached.removalMarker.write(false);
+    globalThis.dispatchEvent(new PageTransitionEvent('pagehide', { persisted: true }));
+    await navigator.locks.request(
+      'epochsync:cached-marker',
+      { signal: AbortSignal.timeout(30_000) },
+      () => undefined,
+    );
+    const store = await openIndexedDbStore('cached-marker');
+    return store.removalMarker.read().finally(() => Promise.all([store.close(), cached.close()]));
   },
   inspectDump: async (name, dump) => {
     await restoreIndexedDb(name, dump);
