@@ -29,6 +29,9 @@ export class NetworkError extends Error {
   override readonly name = 'NetworkError';
   /** Whether the response had begun, so that a shorter one might have arrived. */
   readonly isResponseTruncated: boolean;
+  /** Whether the request's own timeout has ended it. */
+  readonly isTimeout: boolean;
+
   /** The `Retry-After` header of a proxy's response, or 0. */
   readonly retryAfterMillis: number;
   /** The status of a proxy's response. */
@@ -38,12 +41,14 @@ export class NetworkError extends Error {
     message: string,
     options: ErrorOptions & {
       isResponseTruncated?: boolean;
+      isTimeout?: boolean;
       retryAfterMillis?: number;
       status?: number;
     } = {},
   ) {
     super(message, options);
     this.status = options.status;
+    this.isTimeout = options.isTimeout ?? false;
     this.retryAfterMillis = options.retryAfterMillis ?? 0;
     this.isResponseTruncated = options.isResponseTruncated ?? false;
   }

@@ -1,6 +1,7 @@
 // The client's choice of nodes, connections and sizes, against scripted responses.
 import assert from 'node:assert/strict';
 import { it } from 'node:test';
+import { setTimeout as sleep } from 'node:timers/promises';
 import { ApiError, NetworkError } from '@epochsync/client';
 import { Route } from '../dist/sync/route.js';
 import { Topology } from '../dist/sync/topology.js';
@@ -142,6 +143,27 @@ it('opens a stream at the leader, and cancels it when it is silent', async (cont
 
   await waitUntil(() => assert.ok(events.length >= 3));
   assert.deepEqual(events.slice(0, 3), [NODE_URLS[1], 'cancelled', NODE_URLS[0]]);
+});
+
+it('gives a slow page more time if fetch does not stream', async (context) => {
+  const removeStream = (response) => ({
+    ok: response.ok,
+    status: response.status,
+    headers: response.headers,
+    arrayBuffer: () => response.arrayBuffer(),
+  });
+  const handlers = {
+    teams: () => removeStream(DEFAULT_HANDLERS.teams()),
+    pull: () => sleep(300).then(() => removeStream(DEFAULT_HANDLERS.pull())),
+  };
+  const client = await openClient(context, handlers, {
+    requestTimeoutMillis: 50,
+    retryTimeoutMillis: 20_000,
+  });
+
+  await client.sync();
+
+  assert.ok(await client.getPatient(PATIENT));
 });
 
 it('follows 50 teams on 5 connections, of which 3 are streams', async (context) => {

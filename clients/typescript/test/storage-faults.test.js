@@ -342,7 +342,9 @@ describe('IndexedDB in Chromium', () => {
     const records = await page.evaluate(() =>
       globalThis.writeAcrossFault('blocked', async (store) => {
         let isBlocking = true;
-        const table = store.connection.database.transaction('metadata', 'readwrite').objectStore('metadata');
+        const table = store.connection.database
+          .transaction('metadata', 'readwrite')
+          .objectStore('metadata');
         const extendTransaction = () => isBlocking && (table.count().onsuccess = extendTransaction);
         extendTransaction();
         const batch = { isEmpty: () => false, metadata: [['mutation/0', null]], segments: [] };

@@ -7,6 +7,8 @@ import { PageWriter } from './page-writer.js';
 import { SizeLimit } from './size-limit.js';
 
 const MIN_SHRUNK_PAGE_BYTES = 4 << 10;
+/** Enough for the largest record at 20 kbit/s. */
+const MAX_DOWNLOAD_MILLIS = 30 * 60_000;
 
 /** What a 403 for a pull without a cursor means. */
 const NOT_A_MEMBER_PAGE: Page = {
@@ -38,6 +40,8 @@ export class PullState {
   private counters = { stateCount: 0, changeCount: 0, byteCount: 0 };
 
   readonly pageSize: SizeLimit;
+  /** Added to a pull's timeout, because a page has at least one change and not every `fetch` reports progress. */
+  downloadMillis = 0;
 
   constructor(maxPageBytes: number) {
     this.pageSize = new SizeLimit(MIN_SHRUNK_PAGE_BYTES, maxPageBytes);
@@ -58,6 +62,7 @@ export class PullState {
       this.isRepairing = false;
       this.counters = { stateCount: 0, changeCount: 0, byteCount: 0 };
       this.pageSize.grow();
+      this.downloadMillis = 0;
     }
     return { ...counters, isCurrent: !hasMore };
   }
@@ -98,9 +103,11 @@ export async function pullTeam(
   let hasUnconfirmedPurge = false;
   let hasReachedHead = false;
   let lastPage: Page | undefined;
+  const baseUrl = route.selectBaseUrl();
+
   try {
     for await (const results of writer.storeBatches(
-      transport.pull(route.selectBaseUrl(), team, request),
+      transport.pull(baseUrl, team, request, undefined, pull.downloadMillis),
       (cursor) =>
         transport.pull(route.selectBaseUrl(), team, {
           ...request,
@@ -169,6 +176,13 @@ export async function pullTeam(
       if (await database.read(({ replica }) => !replica.teams.has(team))) {
         return 'removed';
       }
+    }
+
+    if (await transport.isSlowDownload(error, baseUrl)) {
+      pull.downloadMillis = Math.min(
+        MAX_DOWNLOAD_MILLIS,
+        2 * pull.downloadMillis + transport.getTimeoutMillis(),
+      );
     }
     const isTruncated = error instanceof NetworkError && error.isResponseTruncated;
     if (error instanceof StoreError || (isTruncated && !lastPage)) {

@@ -138,12 +138,33 @@ export class Transport {
     );
   }
 
-  /** Yields the pages after `request.cursor`, in batches for one transaction each. */
+  /**
+   * Returns whether `error` can be the timeout of a response that was still arriving: `fetch` does not
+   * stream, and the node at `baseUrl` answers a small request.
+   */
+  async isSlowDownload(error: unknown, baseUrl: string): Promise<boolean> {
+    return (
+      error instanceof NetworkError &&
+      error.isTimeout &&
+      !this.context.hasStreamingFetch &&
+      this.listTeams(baseUrl).then(
+        () => true,
+        () => false,
+      )
+    );
+  }
+
+  /**
+   * Yields the pages after `request.cursor`, in batches for one transaction each.
+   *
+   * @param downloadMillis is added to the timeout for the response's headers
+   */
   async *pull(
     baseUrl: string,
     team: string,
     request: PullBody,
     token?: string | null,
+    downloadMillis = 0,
   ): AsyncGenerator<Page[]> {
     const path = `teams/${encodeURIComponent(team)}/pull`;
     const controller = new AbortController();
@@ -158,6 +179,7 @@ export class Transport {
             : { ...request, follow: false, isSinglePage: true },
         ),
         token,
+        uploadMillis: downloadMillis,
         follow: request.follow,
       },
       controller,
@@ -195,6 +217,10 @@ export class Transport {
   /** Returns the application's token, whoever it belongs to. */
   getUncheckedToken(): Promise<string> {
     return this.context.tokens.getUncheckedToken(this.signal);
+  }
+
+  getTimeoutMillis(): number {
+    return this.context.config.requestTimeoutMillis;
   }
 
   getTokenClaims(): TokenClaims {
@@ -251,14 +277,16 @@ export class Transport {
         }
         throw new NetworkError(`request to ${url} failed`, { cause, ...errorOptions });
       });
-      const abandonNode = (message: string) => (): Error => {
-        topology.recordNoAnswer(baseUrl);
-        return new NetworkError(message, errorOptions);
-      };
+      const abandonNode =
+        (message: string, isTimeout = false) =>
+        (): Error => {
+          topology.recordNoAnswer(baseUrl);
+          return new NetworkError(message, { ...errorOptions, isTimeout });
+        };
       const timedResult = awaitWithTimeout(
         result,
         timeoutMillis,
-        abandonNode(`${url} sent nothing for ${timeoutMillis} ms`),
+        abandonNode(`${url} sent nothing for ${timeoutMillis} ms`, true),
         signal,
       );
       const value = await (follow && isResponseTruncated
