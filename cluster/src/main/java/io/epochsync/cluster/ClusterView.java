@@ -45,6 +45,9 @@ public interface ClusterView {
   /** Returns whether this node can have rows of {@code partition}, which this shard must own. */
   boolean hasLocalStore(int partition);
 
+  /** Deletes the files of a corrupt store that this node has replaced at a start. */
+  CompletableFuture<Void> deleteReplacedStore();
+
   /** Returns the nodes whose replicas of {@code partition} vote. */
   List<Integer> getVoterNodes(int partition);
 

@@ -195,6 +195,10 @@ final class Database implements AutoCloseable {
     database.awaitObsoleteFileDeletion();
   }
 
+  void deleteQuarantinedFiles() {
+    quarantine.deleteFiles();
+  }
+
   void setCpuLoad(double cpuLoad) {
     database.runUntilSpaceIsAvailable(_ -> database.getThrottle().setCpuLoad(cpuLoad));
   }

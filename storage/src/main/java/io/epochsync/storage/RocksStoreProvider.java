@@ -103,6 +103,11 @@ public final class RocksStoreProvider implements StoreProvider {
     }
   }
 
+  @Override
+  public void deleteReplacedFiles() {
+    database.deleteQuarantinedFiles();
+  }
+
   /** Reports the busy fraction of the machine's CPU, or a negative number if it is unknown. */
   public void setCpuLoad(double cpuLoad) {
     database.setCpuLoad(cpuLoad);

@@ -19,9 +19,11 @@ import io.epochsync.cluster.control.state.ShardStateCache;
 import io.epochsync.consensus.Member;
 import io.epochsync.consensus.RaftGroup;
 import io.epochsync.consensus.Succession;
+import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Shard;
 import io.epochsync.core.cursor.CursorKey;
 import io.epochsync.core.model.TeamRef;
+import io.epochsync.core.store.StoreProvider;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -42,6 +44,7 @@ final class CachedClusterView implements ClusterView {
   private final int localNode;
   private final ClusterState state;
   private final ReplicaManager replicas;
+  private final StoreProvider stores;
   private final Supplier<CompletableFuture<Void>> synchronizer;
   private final RequestBatcher lookups;
   private final RequestBatcher creations;
@@ -53,6 +56,7 @@ final class CachedClusterView implements ClusterView {
       ShardStateCache cache,
       ControllerClient controller,
       ReplicaManager replicas,
+      StoreProvider stores,
       ErasureRecord erasureRecord,
       LossReporter lossReporter) {
     this.lossReporter = lossReporter;
@@ -60,6 +64,7 @@ final class CachedClusterView implements ClusterView {
     this.shard = shard;
     this.erasureRecord = erasureRecord;
     this.replicas = replicas;
+    this.stores = stores;
     synchronizer = () -> shard.callShard(Shard.MAIN_INDEX, controller::synchronizeCache);
     localNode = cache.getLocalNode();
     state = cache.getState();
@@ -138,6 +143,21 @@ final class CachedClusterView implements ClusterView {
   @Override
   public boolean hasLocalStore(int partition) {
     return replicas.hasStore(partition);
+  }
+
+  @Override
+  public CompletableFuture<Void> deleteReplacedStore() {
+    CompletableFuture<Void> deletion = new CompletableFuture<>();
+    shard
+        .getLoop()
+        .runInBackground(
+            EventLoop.Priority.MAINTENANCE,
+            () -> {
+              stores.deleteReplacedFiles();
+              return true;
+            },
+            _ -> deletion.complete(null));
+    return deletion;
   }
 
   @Override

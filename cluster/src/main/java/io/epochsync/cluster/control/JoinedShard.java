@@ -66,6 +66,7 @@ final class JoinedShard {
             cache,
             controller,
             replicas,
+            context.runtime().stores(),
             context.cache().getErasureRecord(),
             lossReporter);
     dataPlane = context.dataPlaneFactory().createDataPlane(host, view);

@@ -24,6 +24,9 @@ public interface StoreProvider extends AutoCloseable {
    */
   void destroyStore(int groupId);
 
+  /** Deletes the files of damaged stores that were kept when empty ones replaced them. */
+  default void deleteReplacedFiles() {}
+
   /** Releases the files. Batches written after the last {@link Store#sync} can be lost. */
   @Override
   void close();

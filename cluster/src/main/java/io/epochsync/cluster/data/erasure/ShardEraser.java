@@ -163,7 +163,10 @@ public final class ShardEraser {
                         partitions,
                         partition ->
                             host.eraseLog(partition, sweep.partitions().get(partition).logIndex())))
-            .thenCompose(_ -> runInSequence(affected, ReplicaErasure::eraseFiles)),
+            .thenCompose(_ -> runInSequence(affected, ReplicaErasure::eraseFiles))
+            // Each partition had a leader when the sweep was prepared, so those files are no only
+            // copy.
+            .thenCompose(_ -> view.deleteReplacedStore()),
         _ -> {
           isRunning = false;
           throttle.finishSweep();
