@@ -2,6 +2,9 @@ package io.epochsync.cluster.api;
 
 /** One response or page inside the send gate. Any thread may call these methods. */
 public interface Transmission {
+  /** The remaining lease of a response without record data. */
+  long NEEDS_NO_LEASE = Long.MAX_VALUE;
+
   /** How a transmission finished. In each case, none of its bytes can still leave this machine. */
   enum Outcome {
     /** The peer's TCP stack has acknowledged every byte. */
@@ -18,7 +21,15 @@ public interface Transmission {
    * Returns whether the serving lease is valid. The channel calls it directly before each socket
    * write. If it is false, the channel acts as after an abort without a drain period.
    */
-  boolean mayWrite();
+  default boolean mayWrite() {
+    return getRemainingLeaseMillis() > 0;
+  }
+
+  /**
+   * Returns for how long bytes may leave the machine unless the lease is renewed. The channel must
+   * discard its send queue by then, also if the process is paused.
+   */
+  long getRemainingLeaseMillis();
 
   /** Reports that the kernel has accepted every byte, so that the next page can be built. */
   void onWritten();

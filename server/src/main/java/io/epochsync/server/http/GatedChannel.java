@@ -15,7 +15,6 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -239,11 +238,8 @@ final class GatedChannel implements ResponseChannel {
             : () ->
                 connection.executeInEgressWindow(
                     () -> sendJson(transmission, requireNonNull(json)), EgressWindow.STARTED);
-    BooleanSupplier guard =
-        () -> {
-          connection.getTracker().armWatchdog();
-          return transmission.mayWrite();
-        };
+    GuardedWrite guard =
+        (socket, bytes) -> connection.getTracker().writeBytes(transmission, socket, bytes);
     connection
         .getWriter()
         .writeGuarded(new ResponseWriter.Output(buffers, guard, isComplete, onWritten));

@@ -54,6 +54,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         new DeliveryTracker(
             channel,
             socket,
+            channel.pipeline().get(WatchedSocket.class),
             new RetransmissionWatchdog(channel, server.getAcknowledgementTimeoutMillis()),
             writer::resetConnection);
     readDeadline = new Deadline(channel.eventLoop());
@@ -97,6 +98,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   void resetConnection(ResetCause cause) {
     writer.resetConnection(cause);
+  }
+
+  void closeSocket() {
+    writer.closeSocket();
   }
 
   void extendReadDeadline(int receivedBytes) {

@@ -25,11 +25,12 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -52,7 +53,7 @@ public final class HttpServer implements AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("pause-detector", true));
 
   private final long connectionLimit;
-  private final AtomicInteger connectionCount = new AtomicInteger();
+  private final Set<HttpConnection> connections = ConcurrentHashMap.newKeySet();
 
   /**
    * What a server uses and does not own.
@@ -120,13 +121,14 @@ public final class HttpServer implements AutoCloseable {
             return loop;
           }
         };
-    Gauge.builder("epochsync.http.connections", connectionCount::get).register(registry);
+    Gauge.builder("epochsync.http.connections", connections::size).register(registry);
     Gauge.builder("epochsync.http.request.memory.bytes", admission::getReservedBytes)
         .register(registry);
   }
 
   /** Starts to accept connections, and returns the bound address. */
   public InetSocketAddress listen(Address address) throws IOException {
+    WatchdogSupervisor supervisor = WatchdogSupervisor.getInstance();
     ServerBootstrap bootstrap =
         new ServerBootstrap()
             .group(eventLoops)
@@ -142,7 +144,7 @@ public final class HttpServer implements AutoCloseable {
                 new ChannelInitializer<>() {
                   @Override
                   protected void initChannel(Channel channel) {
-                    initializeConnection(channel);
+                    initializeConnection(channel, supervisor);
                   }
                 });
     ChannelFuture binding = bootstrap.bind(address.toSocketAddress()).awaitUninterruptibly();
@@ -158,24 +160,26 @@ public final class HttpServer implements AutoCloseable {
   @Override
   public void close() {
     pauseTimer.shutdownNow();
+    connections.forEach(connection -> connection.execute(connection::closeSocket));
     eventLoops
         .shutdownGracefully(0, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS)
         .awaitUninterruptibly();
   }
 
-  private void initializeConnection(Channel channel) {
+  private void initializeConnection(Channel channel, WatchdogSupervisor supervisor) {
     IoThread thread = ((PacedEventLoop) channel.eventLoop()).thread;
     SocketWriter socket = new SocketWriter();
+    channel.pipeline().addLast(new WatchedSocket(channel, supervisor), socket);
     HttpConnection connection = new HttpConnection(channel, socket, thread, context);
-    channel.pipeline().addLast(socket);
     if (tlsContext != null) {
       channel.pipeline().addLast(new HandshakeScheduler(connection, tlsContext));
     }
     channel
         .pipeline()
         .addLast(connection.createInputMonitor(), HttpSyntax.createDecoder(), connection);
-    channel.closeFuture().addListener(_ -> connectionCount.decrementAndGet());
-    if (connectionCount.incrementAndGet() > connectionLimit) {
+    connections.add(connection);
+    channel.closeFuture().addListener(_ -> connections.remove(connection));
+    if (connections.size() > connectionLimit) {
       // The new connection is the only idle one if all others have requests in progress.
       thread.evictIdleConnection();
     }

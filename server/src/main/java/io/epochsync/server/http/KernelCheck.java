@@ -72,6 +72,7 @@ public final class KernelCheck {
         fillSendQueue(writer);
         checkReports(
             initial, SendQueue.findFlight(writer), SendQueue.getUnacknowledgedBytes(writer));
+        Libc.disconnectSocket(writer.intValue());
       }
     } finally {
       writer.close();

@@ -9,7 +9,6 @@ import java.lang.foreign.MemorySegment;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,14 +30,14 @@ final class ResponseWriter {
   /**
    * Bytes to write.
    *
-   * @param guard evaluated before each system call; null if there is no record data
+   * @param guard makes each system call; null if there is no record data
    * @param endsPage whether the last byte completes a page or a response with record data
    * @param onWritten runs when the kernel has accepted every byte, and never if the connection
    *     closes first
    */
   record Output(
       Deque<OutputPart> buffers,
-      @Nullable BooleanSupplier guard,
+      @Nullable GuardedWrite guard,
       boolean endsPage,
       Runnable onWritten) {}
 
@@ -92,12 +91,16 @@ final class ResponseWriter {
         .addListener(_ -> ((DuplexChannel) channel).shutdownOutput());
   }
 
-  /**
-   * Closes the socket at once. Its {@code SO_LINGER} is 0, so the kernel discards its send queue.
-   */
   void resetConnection(ResetCause cause) {
     if (channel.isOpen()) {
       server.metrics().countReset(cause);
+      closeSocket();
+    }
+  }
+
+  /** Closes the socket at once, which discards its send queue. */
+  void closeSocket() {
+    if (channel.isOpen()) {
       // Starting below the TLS handler avoids waiting for its close_notify to be written.
       channel.pipeline().context(socket).close();
     }

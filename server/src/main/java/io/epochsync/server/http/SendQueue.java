@@ -125,11 +125,15 @@ final class SendQueue {
     return getUnacknowledgedBytes(((UnixChannel) channel).fd());
   }
 
-  /** Returns the number of bytes that the kernel has accepted and the peer has not acknowledged. */
   static int getUnacknowledgedBytes(FileDescriptor socket) throws IOException {
+    return getUnacknowledgedBytes(socket.intValue());
+  }
+
+  /** Returns the number of bytes that the kernel has accepted and the peer has not acknowledged. */
+  static int getUnacknowledgedBytes(int socket) throws IOException {
     CallBuffer buffer = BUFFER.get();
     try {
-      if ((int) IOCTL.invokeExact(socket.intValue(), SIOCOUTQ, buffer.address) == 0) {
+      if ((int) IOCTL.invokeExact(socket, SIOCOUTQ, buffer.address) == 0) {
         return buffer.bytes.getInt(0);
       }
     } catch (Throwable error) {

@@ -14,13 +14,11 @@ import java.nio.channels.WritableByteChannel;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The outbound handler next to the socket. It counts the bytes that the kernel accepts. Directly
- * before each system call with record data, it applies the {@link WriteLimit} and evaluates a
- * guard.
+ * The outbound handler next to the socket. It counts the bytes that the kernel accepts. For each
+ * system call with record data, it applies the {@link WriteLimit} and calls a {@link GuardedWrite}.
  *
  * <p>Netty writes a queued {@link ByteBuf} whenever the socket becomes writable, without calling
  * any handler. It does call a {@link FileRegion} for each attempt, so every buffer is wrapped in
@@ -33,7 +31,7 @@ final class SocketWriter extends ChannelOutboundHandlerAdapter {
   /** Netty has only the first, so that no buffer overtakes a tail that waits for the window. */
   private final Deque<PendingWrite> pendingWrites = new ArrayDeque<>(1);
 
-  private @Nullable BooleanSupplier currentGuard;
+  private @Nullable GuardedWrite currentGuard;
   private boolean hasTail;
   private int lowWatermarkBytes = WriteLimit.BULK_WATERMARK_BYTES;
   private long writtenBytes;
@@ -42,13 +40,13 @@ final class SocketWriter extends ChannelOutboundHandlerAdapter {
   private volatile long blockedSinceNanos = NOT_BLOCKED;
 
   private record PendingWrite(
-      ByteBuf buffer, @Nullable BooleanSupplier guard, boolean hasTail, ChannelPromise promise) {}
+      ByteBuf buffer, @Nullable GuardedWrite guard, boolean hasTail, ChannelPromise promise) {}
 
   /**
-   * Sets the guard of the buffers that follow, or null if they have no record data. If it returns
-   * false, the connection is reset. {@code hasTail} is whether the buffers can complete a page.
+   * Sets the guard of the buffers that follow, or null if they have no record data. If it throws,
+   * the connection is reset. {@code hasTail} is whether the buffers can complete a page.
    */
-  void setGuard(@Nullable BooleanSupplier guard, boolean hasTail) {
+  void setGuard(@Nullable GuardedWrite guard, boolean hasTail) {
     this.hasTail = hasTail;
     currentGuard = guard;
   }
@@ -126,12 +124,7 @@ final class SocketWriter extends ChannelOutboundHandlerAdapter {
 
     @Override
     public long transferTo(WritableByteChannel socket, long position) throws IOException {
-      int length = write.guard == null ? write.buffer.readableBytes() : applyWriteLimit();
-      ByteBuffer bytes = write.buffer.nioBuffer(write.buffer.readerIndex(), length);
-      if (write.guard != null && !write.guard.getAsBoolean()) {
-        throw new IOException("the serving lease ended during a response");
-      }
-      int acceptedBytes = length == 0 ? 0 : socket.write(bytes);
+      int acceptedBytes = writeBytes(socket);
       write.buffer.skipBytes(acceptedBytes);
       transferredBytes += acceptedBytes;
       writtenBytes += acceptedBytes;
@@ -141,6 +134,20 @@ final class SocketWriter extends ChannelOutboundHandlerAdapter {
         blockedSinceNanos = System.nanoTime();
       }
       return acceptedBytes;
+    }
+
+    private int writeBytes(WritableByteChannel socket) throws IOException {
+      try {
+        int length = write.guard == null ? write.buffer.readableBytes() : applyWriteLimit();
+        ByteBuffer bytes = write.buffer.nioBuffer(write.buffer.readerIndex(), length);
+        if (write.guard != null) {
+          return write.guard.writeBytes(socket, bytes);
+        }
+        return length == 0 ? 0 : socket.write(bytes);
+      } catch (IOException error) {
+        channel.pipeline().get(WatchedSocket.class).disconnectSocket();
+        throw error;
+      }
     }
 
     /** Returns how many bytes to write, and makes the socket unwritable until more may follow. */

@@ -27,6 +27,9 @@ final class TestTransmission implements Transmission {
   private final Queue<Outcome> outcomes = new ConcurrentLinkedQueue<>();
   private final CompletableFuture<Executor> ioThread = new CompletableFuture<>();
   private volatile boolean hasLease = true;
+  private volatile long leaseMillis = Conditions.TIMEOUT.toMillis();
+  private volatile long reportedLeaseMillis;
+  private volatile Runnable leaseCheckAction = () -> {};
   private volatile boolean isWritten;
 
   TestTransmission(List<Frame> frames, boolean isLast) {
@@ -54,7 +57,16 @@ final class TestTransmission implements Transmission {
   public boolean mayWrite() {
     ioThread.complete(ThreadExecutorMap.currentExecutor());
     checkCount.incrementAndGet();
+    leaseCheckAction.run();
     return hasLease;
+  }
+
+  /** The lease is renewed at every call, until it ends. */
+  @Override
+  public long getRemainingLeaseMillis() {
+    long remainingMillis = hasLease ? leaseMillis : 0;
+    reportedLeaseMillis = remainingMillis;
+    return remainingMillis;
   }
 
   @Override
@@ -65,6 +77,21 @@ final class TestTransmission implements Transmission {
   @Override
   public void onFinished(Outcome outcome) {
     outcomes.add(outcome);
+  }
+
+  void setLeaseMillis(long millis) {
+    leaseMillis = millis;
+  }
+
+  /** Sets the duration of the lease, and waits until the channel has read it. */
+  void shortenLease(long millis) throws Exception {
+    leaseMillis = millis;
+    Conditions.waitUntil("the channel reads the lease", () -> reportedLeaseMillis == millis);
+  }
+
+  /** Makes the I/O thread run {@code action} at the end of each lease check. */
+  void setLeaseCheckAction(Runnable action) {
+    leaseCheckAction = action;
   }
 
   void endLease() {

@@ -247,10 +247,13 @@ public final class SimulatedSocket implements ResponseChannel {
   }
 
   private void deliverBytes(Transfer transfer) {
-    // The documented limit of the fence: a frozen process cannot recall what the kernel has queued.
-    if (transfer.pauseCountAtWrite == node.getPauseCount()) {
-      transfer.fence.checkTransfer();
+    // The lease watchdog runs while the process is paused.
+    if (transfer.pauseCountAtWrite != node.getPauseCount() && !transfer.transmission.mayWrite()) {
+      statistics.countEvent("connections reset by the lease watchdog");
+      resetConnection();
+      return;
     }
+    transfer.fence.checkTransfer();
     deliveredBytes += transfer.writtenBytes - transfer.deliveredBytes;
     transfer.deliveredBytes = transfer.writtenBytes;
     if (transfer.deliveredBytes == transfer.byteCount) {

@@ -59,13 +59,13 @@ public final class GatedTransmission implements Transmission {
   }
 
   @Override
-  public boolean mayWrite() {
+  public long getRemainingLeaseMillis() {
     if (permit == null) {
-      return true;
+      return NEEDS_NO_LEASE;
     }
     // An abort precedes the lease that follows it, so the lease must be read first.
     Lease current = permit.leases.getLease();
-    return Objects.requireNonNullElse(finalLease, current).getRemainingMillis(loop) > 0;
+    return Objects.requireNonNullElse(finalLease, current).getRemainingMillis(loop);
   }
 
   @Override
