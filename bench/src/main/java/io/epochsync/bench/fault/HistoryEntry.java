@@ -91,7 +91,7 @@ sealed interface HistoryEntry {
    * A whole page. It answers the cursor of the previous page of the same device and team.
    *
    * @param start the start of the request, which the pages of a stream share
-   * @param isThrottled whether the page may have waited in a slow reader's receive buffer
+   * @param earliestArrival a time at which the recorder's kernel had not received the whole page
    * @param hasToken false if only the cursor authenticated the request
    */
   record ReceivedPage(
@@ -100,7 +100,7 @@ sealed interface HistoryEntry {
       String url,
       Device device,
       String team,
-      boolean isThrottled,
+      long earliestArrival,
       boolean hasToken,
       List<PageEvent> events,
       boolean hasMore)
@@ -109,9 +109,6 @@ sealed interface HistoryEntry {
       return "page of %s for %s from %s (%d to %d)".formatted(team, device.id(), url, start, end);
     }
   }
-
-  /** A time in which one of the recorder's event loops was too busy to run a task. */
-  record RecorderStall(long start, long end) implements HistoryEntry {}
 
   /** Status 403 for a pull without a cursor. */
   record RefusedPull(long start, long end, Device device, String team) implements HistoryEntry {}

@@ -51,7 +51,7 @@ final class HistoryFile implements AutoCloseable {
                     page.url().intern(),
                     devices.computeIfAbsent(page.device(), device -> device),
                     page.team().intern(),
-                    page.isThrottled(),
+                    page.earliestArrival(),
                     page.hasToken(),
                     page.events().stream()
                         .map(event -> events.computeIfAbsent(event, _ -> event))

@@ -8,7 +8,9 @@ import io.epochsync.bench.fault.HistoryEntry.Device;
 import io.epochsync.bench.load.Tasks;
 import io.epochsync.bench.load.TokenIssuer;
 import io.epochsync.bench.net.Connector;
+import io.epochsync.bench.net.Request;
 import io.epochsync.bench.net.RunClock;
+import io.netty.handler.codec.http.HttpMethod;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -37,8 +39,6 @@ public final class HistoryRecorder {
   private static final int EXPORT_INTERVAL_MILLIS = 500;
   private static final int CLIENT_INTERVAL_MILLIS = 500;
   private static final int STOP_POLL_MILLIS = 500;
-  private static final int STALL_PROBE_INTERVAL_MILLIS = 25;
-  private static final int MIN_STALL_MICROS = 100_000;
 
   private final Options options;
   private final Connector connector;
@@ -121,6 +121,7 @@ public final class HistoryRecorder {
         ClusterCaller caller =
             new ClusterCaller(options.urls, connector, clock, history, deadlineMicros);
         TabletClients clients = new TabletClients()) {
+      connector.trackArrivals(HistoryRecorder::mayRemoveData);
       new HistoryRecorder(options, connector, caller, issuer).runLoad(clients, phase);
     }
   }
@@ -134,7 +135,6 @@ public final class HistoryRecorder {
     populateCluster();
     long loadStart = caller.getMicros();
     long loadEnd;
-    startLoop(STALL_PROBE_INTERVAL_MILLIS, () -> connector.measureLag(this::recordStall));
     IntStream.range(0, population.getTabletCount()).forEach(this::startTablet);
     Population.TEAMS.forEach(this::startProbes);
     clientLoads.forEach(load -> startLoop(CLIENT_INTERVAL_MILLIS, load::writeAndSync));
@@ -163,11 +163,11 @@ public final class HistoryRecorder {
     tasks.forEach(CompletableFuture::join);
   }
 
-  private void recordStall(long lagMicros) {
-    if (lagMicros >= MIN_STALL_MICROS) {
-      long end = caller.getMicros();
-      caller.recordEntry(new HistoryEntry.RecorderStall(end - lagMicros, end));
-    }
+  /** Nobody pulls as the user whom the probe of revokes changes. */
+  private static boolean mayRemoveData(Request request) {
+    return request.path().startsWith("/v1/admin/")
+        && !request.method().equals(HttpMethod.GET)
+        && !request.path().contains("/members/" + Population.PROBE_PREFIX);
   }
 
   private void populateCluster() throws IOException {

@@ -5,7 +5,6 @@ import io.epochsync.bench.fault.HistoryEntry.Device;
 import io.epochsync.bench.fault.HistoryEntry.FailedCall;
 import io.epochsync.bench.fault.HistoryEntry.PullWithoutRemovals;
 import io.epochsync.bench.fault.HistoryEntry.ReceivedPage;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,19 +14,15 @@ import java.util.function.BiFunction;
 public final class PromiseChecker {
   private PromiseChecker() {}
 
-  /**
-   * Returns the violations in {@code history}.
-   *
-   * @param deliveryBound the longest time from a page's last TCP acknowledgement to its timestamp
-   */
-  public static Findings checkHistory(History history, Duration deliveryBound) {
+  /** Returns the violations in {@code history}. */
+  public static Findings checkHistory(History history) {
     Findings findings = new Findings();
     AccessModel access = new AccessModel(history.getEntries());
     WriteModel writes = new WriteModel(history);
     StateChecks states = new StateChecks(access, writes, findings);
     new WriteChecks(access, writes, findings).checkHistory(history);
     new HeldWriteChecks(access, writes, findings).checkHistory(history);
-    new VisibilityChecks(access, writes, findings, deliveryBound).checkHistory(history);
+    new VisibilityChecks(access, writes, findings).checkHistory(history);
     Map<List<?>, TabletReplay> tablets = new HashMap<>();
     BiFunction<Device, String, TabletReplay> tabletGetter =
         (device, team) ->

@@ -28,7 +28,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -53,6 +52,10 @@ final class PullLoad {
   private Device device;
   private @Nullable String cursor;
   private boolean hasMore;
+
+  private interface PageRecorder {
+    void recordPage(List<PageEvent> events, long earliestArrival, long end);
+  }
 
   private enum Mode {
     JSON,
@@ -133,27 +136,18 @@ final class PullLoad {
       cursor = null;
     }
     long start = caller.getMicros();
-    ObjLongConsumer<List<PageEvent>> recorder =
-        (events, end) ->
+    PageRecorder recorder =
+        (events, earliestArrival, end) ->
             caller.recordEntry(
                 new ReceivedPage(
-                    start,
-                    end,
-                    url,
-                    device,
-                    team,
-                    mode == Mode.THROTTLED_FOLLOW,
-                    hasToken,
-                    events,
-                    hasMore));
-    Request request =
-        createRequest(mode, hasToken, events -> recorder.accept(events, caller.getMicros()));
+                    start, end, url, device, team, earliestArrival, hasToken, events, hasMore));
+    Request request = createRequest(mode, hasToken, recorder);
     Response response = pool.exchange(url, request);
     Problem problem = response.problem();
     if (problem == null) {
       if (request.pageStream() == null) {
-        // The event loop took this time. No stall probe covers the delay of the current thread.
-        recorder.accept(readJsonPage(response), response.receivedMicros());
+        recorder.recordPage(
+            readJsonPage(response), response.earliestArrivalMicros(), response.receivedMicros());
       }
     } else if (problem.status() == 403 && cursor == null) {
       caller.recordEntry(new RefusedPull(start, response.receivedMicros(), device, team));
@@ -166,7 +160,7 @@ final class PullLoad {
     return problem;
   }
 
-  private Request createRequest(Mode mode, boolean hasToken, Consumer<List<PageEvent>> recorder) {
+  private Request createRequest(Mode mode, boolean hasToken, PageRecorder recorder) {
     PullRequest pull =
         new PullRequest(
             team,
@@ -184,7 +178,11 @@ final class PullLoad {
         RequestEncoder.encodePull(pull, hasToken ? null : new Identity(device.user(), device.id())),
         mode == Mode.JSON || mode == Mode.LONG_POLL
             ? null
-            : input -> readBinaryPages(reader, input, recorder));
+            : (input, earliestArrival) ->
+                readBinaryPages(
+                    reader,
+                    input,
+                    events -> recorder.recordPage(events, earliestArrival, caller.getMicros())));
   }
 
   private List<PageEvent> readJsonPage(Response response) {

@@ -82,7 +82,7 @@ final class TabletReplay {
             pull.url(),
             pull.device(),
             pull.team(),
-            false,
+            pull.start(),
             false,
             List.of(),
             true));

@@ -3,29 +3,21 @@ package io.epochsync.bench.fault;
 import io.epochsync.bench.fault.AccessModel.Interval;
 import io.epochsync.bench.fault.HistoryEntry.PatientRead;
 import io.epochsync.bench.fault.HistoryEntry.ReceivedPage;
-import io.epochsync.bench.fault.HistoryEntry.RecorderStall;
 import io.epochsync.bench.fault.HistoryEntry.RefusedPull;
 import io.epochsync.bench.fault.WriteModel.WriteTrace;
-import java.time.Duration;
-import java.util.Comparator;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 
 /**
  * Checks that no response contains data that was revoked or purged, and that no member is refused.
  */
-record VisibilityChecks(
-    AccessModel access, WriteModel writes, Findings findings, Duration deliveryBound) {
+record VisibilityChecks(AccessModel access, WriteModel writes, Findings findings) {
   void checkHistory(History history) {
-    NavigableMap<Long, Long> stallEndsByStart = mergeStalls(history);
     history
         .streamEntries(ReceivedPage.class)
         .forEach(
             page -> {
               checkNoLeaks(page);
               checkOnlyRemovalsWithoutToken(page);
-              checkFence(page, stallEndsByStart);
+              checkFence(page);
             });
     history.streamEntries(PatientRead.class).forEach(this::checkNoLeaksInRead);
     history.streamEntries(RefusedPull.class).forEach(this::checkRefusal);
@@ -53,36 +45,11 @@ record VisibilityChecks(
     }
   }
 
-  /** Returns the disjoint intervals in which the recorder was stalled, as ends by start. */
-  private static NavigableMap<Long, Long> mergeStalls(History history) {
-    NavigableMap<Long, Long> endsByStart = new TreeMap<>();
-    history
-        .streamEntries(RecorderStall.class)
-        .sorted(Comparator.comparingLong(RecorderStall::start))
-        .forEach(
-            stall -> {
-              Map.Entry<Long, Long> last = endsByStart.lastEntry();
-              boolean overlaps = last != null && last.getValue() >= stall.start();
-              endsByStart.merge(
-                  overlaps ? endsByStart.lastKey() : stall.start(), stall.end(), Math::max);
-            });
-    return endsByStart;
-  }
-
-  /** The delivery bound counts only the time in which the recorder was not stalled. */
-  private void checkFence(ReceivedPage page, NavigableMap<Long, Long> stallEndsByStart) {
-    if (page.isThrottled()) {
-      return;
+  /** {@link #checkNoLeaks} covers the removals before the request. */
+  private void checkFence(ReceivedPage page) {
+    if (page.earliestArrival() > page.start()) {
+      checkVisibleSince(Promise.FENCE, page, page.earliestArrival());
     }
-    long earliestArrival = page.end() - deliveryBound.toMillis() * 1000;
-    for (Map.Entry<Long, Long> stall :
-        stallEndsByStart.headMap(page.end(), false).descendingMap().entrySet()) {
-      if (stall.getValue() <= earliestArrival) {
-        break;
-      }
-      earliestArrival -= Math.min(stall.getValue(), page.end()) - stall.getKey();
-    }
-    checkVisibleSince(Promise.FENCE, page, earliestArrival);
   }
 
   private void checkNoLeaksInRead(PatientRead read) {

@@ -198,7 +198,7 @@ final class TeamPull implements Call {
         token,
         Request.JSON,
         RequestEncoder.encodePull(pull),
-        pageStream);
+        (bytes, _) -> pageStream.accept(bytes));
   }
 
   private void receiveFrame(Frame frame) {

@@ -26,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** An HTTP/1.1 connection with at most one exchange in progress. Its event loop owns all state. */
@@ -35,6 +36,8 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
 
   private final Channel channel;
   private final RunClock clock;
+  private final Consumer<Request> successListener;
+  private final @Nullable ArrivalTracker arrivals;
   private @Nullable Exchange exchange;
   private @Nullable ScheduledFuture<?> timeoutCheck;
   private long lastActivityMicros;
@@ -52,8 +55,10 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     }
   }
 
-  Connection(Channel channel, RunClock clock) {
+  Connection(Channel channel, RunClock clock, Consumer<Request> successListener) {
     this.channel = channel;
+    this.successListener = successListener;
+    arrivals = channel.pipeline().get(ArrivalTracker.class);
     this.clock = clock;
   }
 
@@ -89,9 +94,9 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     }
     if (message instanceof HttpContent content) {
       HttpResponse head = requireNonNull(current.head);
-      Consumer<ByteBuffer> pageStream = current.request.pageStream();
+      ObjLongConsumer<ByteBuffer> pageStream = current.request.pageStream();
       if (pageStream != null && head.status().code() == 200) {
-        pageStream.accept(content.content().nioBuffer());
+        pageStream.accept(content.content().nioBuffer(), getEarliestArrivalMicros());
       } else {
         current.body.writeRaw(ByteBufUtil.getBytes(content.content()));
       }
@@ -196,6 +201,9 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     }
     byte[] body = finished.body.toByteArray();
     int status = head.status().code();
+    if (status == 200) {
+      successListener.accept(finished.request);
+    }
     finished.result.complete(
         new Response(
             status == 200
@@ -203,6 +211,11 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
                 : ResponseDecoder.decodeProblem(
                     status, head.headers().get(HttpHeaderNames.RETRY_AFTER), body),
             body,
-            lastActivityMicros));
+            lastActivityMicros,
+            getEarliestArrivalMicros()));
+  }
+
+  private long getEarliestArrivalMicros() {
+    return arrivals == null ? 0 : arrivals.getEarliestArrivalMicros();
   }
 }

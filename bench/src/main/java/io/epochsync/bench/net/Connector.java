@@ -25,8 +25,11 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +47,8 @@ public final class Connector implements AutoCloseable {
   private final EventLoopGroup loops;
   private final SslContext sslContext;
   private final RunClock clock;
+  private final Set<ArrivalTracker> arrivalTrackers = ConcurrentHashMap.newKeySet();
+  private volatile @Nullable Predicate<Request> sampledRequests;
 
   /** Starts the loops. Without {@code authorityFile}, TLS trusts the JDK's authorities. */
   public Connector(String name, int threadCount, @Nullable Path authorityFile, RunClock clock)
@@ -69,6 +74,18 @@ public final class Connector implements AutoCloseable {
     loops.forEach(loop -> loop.execute(() -> consumer.accept(clock.getMicros() - startMicros)));
   }
 
+  /**
+   * Makes later connections report which bytes arrived after a successful response to one of {@code
+   * requests}. See {@link Response#earliestArrivalMicros}.
+   */
+  public void trackArrivals(Predicate<Request> requests) throws IOException {
+    if (!Epoll.isAvailable()) {
+      throw new IOException(
+          "the arrival times of pages need Linux with epoll: " + Epoll.unavailabilityCause());
+    }
+    sampledRequests = requests;
+  }
+
   @Override
   public void close() {
     loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
@@ -80,6 +97,13 @@ public final class Connector implements AutoCloseable {
 
   RunClock getClock() {
     return clock;
+  }
+
+  private void sampleArrivals(Request answered) {
+    Predicate<Request> requests = sampledRequests;
+    if (requests != null && requests.test(answered)) {
+      arrivalTrackers.forEach(ArrivalTracker::takeSample);
+    }
   }
 
   /** Starts to connect. The channel's pipeline ends with a {@link Connection}. */
@@ -107,6 +131,12 @@ public final class Connector implements AutoCloseable {
               @Override
               protected void initChannel(Channel channel) {
                 channel.pipeline().addLast(new LinkHandler(link, clock, dropConnections));
+                if (sampledRequests != null) {
+                  ArrivalTracker tracker = new ArrivalTracker(channel, clock);
+                  channel.pipeline().addLast(tracker);
+                  arrivalTrackers.add(tracker);
+                  channel.closeFuture().addListener(_ -> arrivalTrackers.remove(tracker));
+                }
                 if (usesTls) {
                   SslHandler handler = sslContext.newHandler(channel.alloc(), url.getHost(), port);
                   handler.setHandshakeTimeoutMillis(HANDSHAKE_TIMEOUT_MILLIS);
@@ -117,7 +147,7 @@ public final class Connector implements AutoCloseable {
                     .addLast(
                         new HttpClientCodec(
                             new HttpDecoderConfig().setMaxChunkSize(MAX_READ_BYTES), false, false),
-                        new Connection(channel, clock));
+                        new Connection(channel, clock, Connector.this::sampleArrivals));
               }
             })
         .connect(url.getHost(), port);

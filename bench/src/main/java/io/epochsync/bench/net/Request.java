@@ -4,7 +4,7 @@ import io.epochsync.client.wire.RequestEncoder;
 import io.epochsync.protocol.PushCodec;
 import io.netty.handler.codec.http.HttpMethod;
 import java.nio.ByteBuffer;
-import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param token the bearer token, or the empty string
  * @param pageStream if present, asks for binary pages and consumes the body of a 200 response on
- *     the connection's event loop
+ *     the connection's event loop, with the {@link Response#earliestArrivalMicros} of each part
  */
 public record Request(
     HttpMethod method,
@@ -20,7 +20,7 @@ public record Request(
     String token,
     String contentType,
     byte[] body,
-    @Nullable Consumer<ByteBuffer> pageStream) {
+    @Nullable ObjLongConsumer<ByteBuffer> pageStream) {
   public static final String JSON = "application/json";
 
   public static Request createGet(String path, String token) {

@@ -20,9 +20,7 @@ import org.junit.jupiter.api.io.TempDir;
 final class PromiseCheckerTest extends ScriptedHistoryTest {
   @Test
   void findsAFailedCallAndAnIncompleteHistory() {
-    assertThat(
-            PromiseChecker.checkHistory(new History(script.getEntries()), DELIVERY_BOUND)
-                .getViolatedPromises())
+    assertThat(PromiseChecker.checkHistory(new History(script.getEntries())).getViolatedPromises())
         .containsExactly(Promise.RECOVERY);
     script.addCall((_, end) -> new FailedCall(end, "timeout"));
     assertViolations(Promise.RECOVERY);
@@ -34,7 +32,7 @@ final class PromiseCheckerTest extends ScriptedHistoryTest {
     Stream.of(Removal.values()).forEach(this::addRemoval);
     script.addPush(
         createWrite("delete", new RecordEdit("visit", true, Map.of(), List.of())), Outcome.UNKNOWN);
-    script.addStreamPage(1, true);
+    script.addStreamPage(1, 2);
     addExportSnapshot();
     script.addClientSync(1, FIRST);
     Path file = directory.resolve("history.jsonl.gz");

@@ -115,31 +115,13 @@ final class PullPromiseTest extends ScriptedHistoryTest {
   }
 
   @Test
-  void extendsTheDeliveryBoundOnlyByTheDurationOfAStall() {
+  void acceptsAPageThatMayHaveArrivedBeforeTheFenceAndIsReadLate() {
     script.addAppliedPush(SECOND, 2);
     long streamStart = script.advanceMillis(1);
+    long earliestArrival = script.advanceMillis(1);
     addRemoval(Removal.MEMBERSHIP);
-    long stallStart = script.advanceMillis(DELIVERY_BOUND.toMillis() * 3 / 4);
-    script.advanceMillis(1000);
-    // Two event loops report the same stall.
-    script.addCall((_, end) -> new HistoryEntry.RecorderStall(stallStart, end));
-    script.addCall((_, end) -> new HistoryEntry.RecorderStall(stallStart + 1, end));
-    script.advanceMillis(DELIVERY_BOUND.toMillis() * 3 / 4);
-    script.addStreamPage(streamStart, false, createChange(2, SECOND));
-    assertViolations(Promise.FENCE);
-  }
-
-  @Test
-  void acceptsALatePageOnlyIfTheRecorderWasStalledMeanwhile() {
-    script.addAppliedPush(SECOND, 2);
-    long streamStart = script.advanceMillis(1);
-    addRemoval(Removal.MEMBERSHIP);
-    script.addCall(HistoryEntry.RecorderStall::new);
-    script.advanceMillis(1000);
-    script.addStreamPage(streamStart, false, createChange(2, SECOND));
-    script.addCall(HistoryEntry.RecorderStall::new);
-    assertViolations(Promise.FENCE);
-    script.addCall((_, end) -> new HistoryEntry.RecorderStall(streamStart, end));
+    script.advanceMillis(2000);
+    script.addStreamPage(streamStart, earliestArrival, createChange(2, SECOND));
     assertViolations();
   }
 
@@ -175,7 +157,7 @@ final class PullPromiseTest extends ScriptedHistoryTest {
     script.addAppliedPush(THIRD, 4);
     script.addStreamPage(
         streamStart,
-        true,
+        0,
         createChange(2, SECOND),
         PageEvent.createChange(PATIENT, 3, List.of()),
         createChange(4, THIRD));
@@ -195,8 +177,7 @@ final class PullPromiseTest extends ScriptedHistoryTest {
     script.addAppliedPush(SECOND, 2);
     long streamStart = script.advanceMillis(1);
     addRemoval(removal);
-    script.advanceMillis(DELIVERY_BOUND.toMillis());
-    script.addStreamPage(streamStart, false, createChange(2, SECOND));
+    script.addStreamPage(streamStart, script.advanceMillis(1), createChange(2, SECOND));
     assertViolations(Promise.FENCE);
   }
 

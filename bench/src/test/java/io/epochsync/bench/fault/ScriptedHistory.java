@@ -105,10 +105,10 @@ final class ScriptedHistory {
   }
 
   void addPull(PageEvent... events) {
-    addStreamPage(advanceMillis(1), false, events);
+    addStreamPage(advanceMillis(1), 0, events);
   }
 
-  void addStreamPage(long start, boolean isThrottled, PageEvent... events) {
+  void addStreamPage(long start, long earliestArrival, PageEvent... events) {
     entries.add(
         new ReceivedPage(
             start,
@@ -116,7 +116,7 @@ final class ScriptedHistory {
             "url",
             DEVICE,
             TEAM,
-            isThrottled,
+            earliestArrival,
             true,
             List.of(events),
             false));
@@ -125,7 +125,7 @@ final class ScriptedHistory {
   void addPullWithoutToken(PageEvent... events) {
     addCall(
         (start, end) ->
-            new ReceivedPage(start, end, "url", DEVICE, TEAM, false, false, List.of(events), true));
+            new ReceivedPage(start, end, "url", DEVICE, TEAM, 0, false, List.of(events), true));
   }
 
   /** Adds one release, which gives each write of {@code versions} its version. */

@@ -19,7 +19,6 @@ import io.epochsync.bench.fault.HistoryEntry.KeyedWrite;
 import io.epochsync.bench.fault.HistoryEntry.Membership;
 import io.epochsync.bench.fault.HistoryEntry.Purge;
 import io.epochsync.protocol.MutationResult.Reason;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -29,7 +28,6 @@ import org.junit.jupiter.api.BeforeEach;
 
 /** Injects violations into a valid history, and expects exactly the matching checks to fail. */
 abstract class ScriptedHistoryTest {
-  static final Duration DELIVERY_BOUND = Duration.ofMillis(100);
   static final RecordEdit VISIT = new RecordEdit("visit", false, Map.of("note", "7"), List.of());
   static final KeyedWrite FIRST = createWrite("first", VISIT);
   static final KeyedWrite SECOND = createWrite("second", VISIT);
@@ -84,7 +82,7 @@ abstract class ScriptedHistoryTest {
   void assertViolations(Promise... expected) {
     List<HistoryEntry> entries = new ArrayList<>(script.getEntries());
     entries.add(new Completion(0, script.advanceMillis(1), heldKeys));
-    Findings findings = PromiseChecker.checkHistory(new History(entries), DELIVERY_BOUND);
+    Findings findings = PromiseChecker.checkHistory(new History(entries));
     assertThat(findings.getViolatedPromises())
         .as(findings.formatSummary())
         .containsExactlyInAnyOrder(expected);

@@ -98,19 +98,8 @@ public final class HistoryCommand {
               paramLabel = "FILE",
               description =
                   "Lines of 'MILLISECONDS KIND' with each fault's Unix time, to measure its outage.")
-          @Nullable Path faultFile,
-      @Option(
-              names = "--delivery-bound-millis",
-              defaultValue = "250",
-              paramLabel = "N",
-              description =
-                  "How long after a revoke's acknowledgement the recorder may timestamp a page that it had received before.")
-          int deliveryBoundMillis)
+          @Nullable Path faultFile)
       throws IOException {
-    if (deliveryBoundMillis < 0) {
-      throw new IllegalArgumentException(
-          "--delivery-bound-millis is " + deliveryBoundMillis + ", expected at least 0");
-    }
     List<Availability.Fault> faults =
         faultFile == null
             ? List.of()
@@ -120,8 +109,7 @@ public final class HistoryCommand {
                 .map(Availability.Fault::parseLine)
                 .toList();
     History history = History.readFile(historyFile);
-    Findings findings =
-        PromiseChecker.checkHistory(history, Duration.ofMillis(deliveryBoundMillis));
+    Findings findings = PromiseChecker.checkHistory(history);
     PrintWriter output = spec.commandLine().getOut();
     history.countObservations().forEach((name, count) -> output.printf("%-40s %d%n", name, count));
     new Availability(history)

@@ -80,15 +80,12 @@ final class FaultHistoryIT {
           .contains("needs an empty cluster");
     }
 
-    // The recorder shares its cores with the servers, so it can read a delivered page seconds late.
     String report =
         runCommand(
             0,
             "history",
             "check",
             historyFile.toString(),
-            "--delivery-bound-millis",
-            "2000",
             "--faults",
             Files.write(directory.resolve("faults.txt"), faultLines).toString());
     assertThat(report)
