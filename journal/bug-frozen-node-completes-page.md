@@ -1,15 +1,62 @@
-# J10: a frozen node's kernel completes a page after a revoke (open)
+# J10, J13: a frozen node's kernel completes a page after a revoke
 
-The developers (models) found it with a relay that delays packets; see [fence.md](fence.md#a-frozen-server-after-a-radio-outage).
+The developers (models) found it with a relay that delays packets: a page completed up to 53 s after its node was stopped. See
+[fence.md](fence.md#a-frozen-server-after-a-radio-outage).
 
 ## Cause
 
-The kernel retransmits a page that it has accepted, and a revoke waits only for the frozen node's lease.
+The kernel retransmits a page that it has accepted, and a revoke waits only for the frozen node's lease. A thread that was paused
+between its lease check and its system call also made that write when it resumed.
 
-## Not fixed
+## Fix
 
-No fix was built yet. A timer could kill a frozen process while it has an unacknowledged page.
+A second process, `LeaseWatchdog`, gets a descriptor of each socket before its first record data. Before each write, the node stores the
+lease's end and a flag "writing" in shared memory, and only then checks the lease. From 40 ms before that end, the watchdog disconnects
+the socket (`connect` with `AF_UNSPEC`) if the flag is set or bytes are unacknowledged. That discards the send queue, and a later write
+fails. The node loses only connections that it would have reset itself on resuming, and no node is killed.
 
-## Test
+| Option | Decision |
+| --- | --- |
+| A timer that kills the node | Rejected. A long collection, or a stall of a host, would kill healthy nodes, possibly a majority. |
+| That timer only as a backstop, extended by the watchdog | Rejected. It would cover a paused container, but cannot tell one from a stalled host. |
+| `pidfd_getfd` in place of passed descriptors | Rejected. It needs Linux 5.6 and the permission to trace the node. |
+| A socket option | None is a deadline; see [fence.md](fence.md#a-frozen-server-after-a-radio-outage). |
 
-`cases/answers/frozen_node_completes_page`, which is expected to fail. The revoke took 1.7 s there, and the page followed it.
+The watchdog's descriptor keeps a closed socket alive, so `SO_LINGER` 0 no longer discarded the queue at `close`. The node therefore
+disconnects first, on every path: its own resets, the end of the input, a failed write and its shutdown.
+
+## Each trigger
+
+| Trigger | Result |
+| --- | --- |
+| `SIGSTOP` of the node or its process group, a collection, a blocked I/O thread | Fixed, on a link of any round trip. |
+| A pause between the lease check and the system call | Fixed. |
+| The watchdog is frozen too, as by `docker pause` or a suspended machine | Open: `frozen_container_completes_page`. |
+| A packet in the network, or a proxy that has acknowledged the page | No sender can prevent it. |
+| The leader's clock is over 15% faster | No protocol with a bounded wait can prevent it. |
+
+**Packets and proxies.** Let the last packet of a page leave while its reader has access, and let the reader stay silent. The cluster sees
+the same in two runs: in one the reader has lost its link for good, and in the other the packet is delayed. A revoke must be acknowledged
+in the first, or an offline tablet would block it. It is then acknowledged at the same time in the second, where the packet arrives
+later. No message can overtake the packet for certain. A proxy that acknowledges and keeps bytes is such a network.
+
+**Clocks and suspended machines.** A leader cannot tell a dead holder from one that is cut off, so after some finite wait it must
+acknowledge. A holder whose clocks run slowly enough, or stand still, observes the same as in a run without that wait, where it sends
+the page. Any wait therefore assumes a bound on clock rates. Without one, a dead node would block every revoke.
+
+## Not built
+
+Clients could refuse what the server cannot stop. Each page would carry the end of its lease, counted from the request, and a client would
+apply a later page only after another pull has shown no removal. That would cover frozen containers, suspended machines and clock rates for the two
+libraries, and limit a proxy's delay to one lease. It would not change what arrives, nor help other clients. Its cost is a further request for
+each page that is read over a second after its build, which is usual on a slow link, with a slow store and in a storm.
+
+## Cost
+
+One more JVM for each node. Each connection with record data costs a `sendmsg` and a `connect`, and each write two stores to shared memory.
+The effect on a storm was not measured. While a killed watchdog restarts, responses with record data are reset.
+
+## Tests
+
+`cases/answers/frozen_node_completes_page` and `LeaseWatchdogTest`. Check I10 of the simulation no longer exempts the send queue of a paused
+node; its sockets model the watchdog.

@@ -123,7 +123,7 @@ node gets SIGSTOP. One run of each:
 
 The wrong guess was that `TCP_USER_TIMEOUT` is a deadline. The kernel checks it only when the retransmission timer fires, and counts it from
 the first retransmission. The times fit a tail loss probe at twice the smoothed round trip, and a retransmission one RTO later. Each
-acknowledgement that makes progress also restarts the count. None of these options was built:
+acknowledgement that makes progress also restarts the count. Release 0.3.0 has none of these options:
 
 | Option | Defect |
 | --- | --- |
@@ -134,4 +134,4 @@ acknowledgement that makes progress also restarts the count. None of these optio
 | A POSIX timer that kills the frozen process | It closes the gap, but turns every pause of 1.5 s into a restart. |
 | A second process that holds every socket, or an eBPF egress filter | A frozen container stops the first too, and the second needs privileges. |
 
-The manual therefore states the true limit: it bounds which pages can complete, and not when.
+Release 0.4.0 has the second process; see [bug-frozen-node-completes-page.md](bug-frozen-node-completes-page.md).
