@@ -17,7 +17,15 @@ reader has not read would get the time of the removal that follows it.
 
 A stall of the recorder still delays the sample, and so can hide a page that is late by less than the stall. It cannot cause a violation.
 
-RESULTS
+## The earlier events
+
+Their histories have no arrival times, so they cannot be judged again. Their kind was reproduced on a cluster without any fault, by stopping only
+the recorder for 1.8 s in every 4 s. One run of 50 s each:
+
+| Recorder and check | Pages | `fence` events |
+| --- | --- | --- |
+| The old recorder, with 250 ms and no excuse, as in run 1 | 8,583 | 3, in 2 pages |
+| The kernel's counts, with no tolerance | 4,414 | 0 |
 
 ## Tests
 
