@@ -1,5 +1,6 @@
 package io.epochsync.consensus;
 
+import io.epochsync.consensus.runtime.Network;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -8,6 +9,9 @@ import java.util.concurrent.CompletableFuture;
  * can be lost or delivered twice. All methods and futures run on the event loop.
  */
 public interface PeerRpc {
+  /** The largest request or response. The rest of its frame is for the messages that precede it. */
+  int MAX_RPC_BYTES = Network.MAX_FRAME_BYTES - (512 << 10);
+
   /** Serves the requests of one type. A future that fails sends a failure to the caller. */
   interface Handler {
     CompletableFuture<byte[]> handleRequest(int sourceNode, byte[] request);

@@ -15,6 +15,9 @@ public enum Shape {
   PATIENT_BYTES,
   HELD_COUNT,
   HELD_BYTES,
+  UNSEEN_FIELDS,
+  RELEASE_BYTES,
+  REVIEW_BYTES,
   PATIENTS,
   MEMBERS,
   USER_TEAMS,
@@ -50,6 +53,9 @@ public enum Shape {
       case PATIENT_BYTES -> LimitShapes::checkPatientBytes;
       case HELD_COUNT -> LimitShapes::checkHeldCount;
       case HELD_BYTES -> LimitShapes::checkHeldBytes;
+      case UNSEEN_FIELDS -> AmplificationShapes::checkUnseenFields;
+      case RELEASE_BYTES -> AmplificationShapes::checkReleaseBytes;
+      case REVIEW_BYTES -> AmplificationShapes::checkReviewBytes;
       case PATIENTS -> QuantityShapes::checkPatients;
       case MEMBERS -> QuantityShapes::checkMembers;
       case USER_TEAMS -> QuantityShapes::checkUserTeams;

@@ -56,7 +56,7 @@ final class ShapeContext {
             createAssignment(patient, List.of(team))));
   }
 
-  int scaleCount(int usualCount) {
+  int scaleCount(double usualCount) {
     return (int) Math.ceil(usualCount * factor);
   }
 

@@ -3,6 +3,7 @@ package io.epochsync.cluster.data;
 import io.epochsync.cluster.MemoryGrant;
 import io.epochsync.cluster.MemoryPool;
 import io.epochsync.cluster.QueueStatistics;
+import io.epochsync.cluster.data.replica.LoadAdmission;
 import io.epochsync.consensus.runtime.EventLoop;
 import java.util.List;
 import java.util.stream.Stream;
@@ -35,10 +36,14 @@ final class AdmissionQueues {
 
   private static final int MAX_WAITING_PAGES = 200_000;
 
+  /** The part of the pool that each window of {@link #loads} has, in the heap outside the pool. */
+  private static final int LOAD_WINDOW_DIVISOR = 16;
+
   private final EventLoop loop;
   private final MemoryPool memory;
 
   final BulkWriteScheduler bulkWrites;
+  final LoadAdmission loads;
 
   /** Where purges wait, at the leader of the patient's directory. */
   final AdmissionQueue purges;
@@ -65,6 +70,7 @@ final class AdmissionQueues {
     this.memory = memory;
     bulkWrites = new BulkWriteScheduler(loop, memory.getGrantedBytes(MemoryGrant.REQUESTS));
 
+    loads = new LoadAdmission(loop, memory.getTotalBytes() / LOAD_WINDOW_DIVISOR);
     purges =
         new AdmissionQueue(
             loop,

@@ -330,6 +330,7 @@ final class ShardDataPlane implements DataPlane {
             router,
             builds,
             caches,
+            queues.loads,
             pageMemory,
             backlog,
             bulkLoad,

@@ -6,7 +6,6 @@ import io.epochsync.consensus.UnavailableException;
 import io.epochsync.consensus.log.Encoding;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Failures;
-import io.epochsync.consensus.runtime.Network;
 import io.epochsync.consensus.runtime.Shard;
 import io.netty.buffer.ByteBuf;
 import java.nio.charset.StandardCharsets;
@@ -28,7 +27,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class Messenger implements PeerRpc {
   private static final Logger LOGGER = LoggerFactory.getLogger(Messenger.class);
-  private static final int MAX_RPC_BYTES = Network.MAX_FRAME_BYTES - 2 * PeerTransport.FRAME_BYTES;
 
   private final Shard shard;
   private final EventLoop loop;

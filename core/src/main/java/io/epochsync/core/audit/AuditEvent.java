@@ -43,6 +43,10 @@ public record AuditEvent(
     LEGAL_HOLD_RELEASED
   }
 
+  public AuditEvent withoutRecords() {
+    return new AuditEvent(timeMillis, actor, action, target, teams, List.of(), device, key, purge);
+  }
+
   /** Returns the event of a request that has finished and has changed {@code target}. */
   public static AuditEvent ofRequest(Target target, AccessRequest request, long timeMillis) {
     List<TeamRef> teams = List.of();

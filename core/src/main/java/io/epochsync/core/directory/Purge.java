@@ -75,7 +75,7 @@ public record Purge(
     return missingRecords == null ? List.of() : missingRecords;
   }
 
-  Purge withoutRecords() {
+  public Purge withoutRecords() {
     return new Purge(
         id,
         sequence,

@@ -217,6 +217,7 @@ final class PushDecider {
     void chainDecisions(Reservation reservation) {
       initialScanCost = rules.getScanCost();
       Set<PatientCopy> skippedCopies = new HashSet<>();
+      long basisBytes = 0;
       for (Candidate candidate : candidates) {
         PatientCopy copy = candidate.copy;
         Decision decision =
@@ -227,6 +228,10 @@ final class PushDecider {
         if (!(decision instanceof Decision.Skip)
             && (candidate.isChained || decision.entryCount() != copy.getView().getEntryCount())) {
           decision = attemptDecision(candidate, false, new Prefetch());
+        }
+        if (decision instanceof Decision.HoldWithBasis hold) {
+          basisBytes += hold.basis().estimateBytes();
+          decision = basisBytes > WriteRules.MAX_BASIS_BYTES ? SKIP : decision;
         }
         boolean exceedsQuota =
             decision.isHold()

@@ -154,6 +154,10 @@ public record ReleasePlan(
     final RecordDraft draft;
     private final PatientImage image;
     private final Hashes hashes;
+
+    /** Prefers the last stored change, because a release can overwrite its own earlier writes. */
+    private final BinaryOperator<ConflictFinder.Finding> selectFinding;
+
     private final Map<String, Long> plannedVersions = new HashMap<>();
     private final Set<String> copiedKeys = new HashSet<>();
     private long conflictCount;
@@ -162,6 +166,11 @@ public record ReleasePlan(
       this.image = image;
       this.draft = draft;
       this.hashes = hashes;
+      selectFinding =
+          BinaryOperator.maxBy(
+              Comparator.comparing(
+                      (ConflictFinder.Finding finding) -> finding.version() <= image.getVersion())
+                  .thenComparingLong(ConflictFinder.Finding::version));
     }
 
     Step planStep(HeldMutation held, Basis basis) {
@@ -192,10 +201,10 @@ public record ReleasePlan(
       SeenVersions seen = createSeen.apply(basis.policies());
       List<String> unwrittenRecords = basis.listUnwrittenRecords(held.operations());
       List<ConflictFinder.Finding> conflicts =
-          new ArrayList<>(draft.findConflicts(held.operations(), seen));
+          new ArrayList<>(findConflicts(held.operations(), seen));
       for (String record : unwrittenRecords) {
         List<ConflictFinder.Finding> findings =
-            draft.findConflicts(ConflictFinder.createEmptyUpdates(List.of(record)), seen);
+            findConflicts(ConflictFinder.createEmptyUpdates(List.of(record)), seen);
         // Merging at once bounds the memory. The count then remains above the limit.
         if (conflictCount + conflicts.size() + findings.size() > MAX_FIELD_CONFLICTS) {
           conflictCount += findings.size();
@@ -225,17 +234,15 @@ public record ReleasePlan(
       return new Step(held, operations, dependsOn, missing, isCopy, conflicts, overwrites);
     }
 
-    /**
-     * Returns one finding for each record. It has the version of the last stored change, if there
-     * is one, because a release can always overwrite its own earlier writes.
-     */
+    /** A result that lacks fields exceeds the limit of the plan, which then merges all of it. */
+    private List<ConflictFinder.Finding> findConflicts(Operations operations, SeenVersions seen) {
+      return draft.findConflicts(operations, seen, MAX_FIELD_CONFLICTS, selectFinding);
+    }
+
+    /** Returns one finding for each record. */
     private List<ConflictFinder.Finding> mergeFindingsByRecord(
         List<ConflictFinder.Finding> findings) {
-      BinaryOperator<ConflictFinder.Finding> selectFinding =
-          BinaryOperator.maxBy(
-              Comparator.comparing(
-                      (ConflictFinder.Finding finding) -> finding.version() <= image.getVersion())
-                  .thenComparingLong(ConflictFinder.Finding::version));
+
       Map<MutationResult.Conflict, ConflictFinder.Finding> merged = new LinkedHashMap<>();
       for (ConflictFinder.Finding finding : findings) {
         MutationResult.Conflict conflict = omitField(finding.conflict());
@@ -252,7 +259,7 @@ public record ReleasePlan(
     private List<MutationResult.Conflict> listOverwrites(
         HeldMutation held, SeenVersions withoutPolicies, List<ConflictFinder.Finding> conflicts) {
       Set<ConflictFinder.Finding> reported = new HashSet<>(conflicts);
-      return draft.findConflicts(held.operations(), withoutPolicies).stream()
+      return findConflicts(held.operations(), withoutPolicies).stream()
           .filter(finding -> !reported.contains(finding) && finding.conflict().field() != null)
           .map(ConflictFinder.Finding::conflict)
           .toList();

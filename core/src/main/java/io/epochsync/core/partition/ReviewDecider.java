@@ -55,10 +55,10 @@ public final class ReviewDecider {
     image.loadKeys(keys.stream().flatMap(key -> Stream.of(key, createCopyKey(key))).toList());
   }
 
-  /** Returns what a leader proposes for {@code review}. */
+  /** Returns what a leader proposes, or {@code review} itself if it must be routed again. */
   static Command decideReview(Partition partition, Command.Review review, Reservation reservation) {
     PatientCopy home = partition.findCopy(review.team(), review.patient());
-    if (home == null || home.getRole() != PatientCopy.Role.HOME) {
+    if (home == null || home.getRole() != PatientCopy.Role.HOME || partition.hasFullOutbox(home)) {
       return review;
     }
     ReviewDecider decider =

@@ -35,6 +35,10 @@ public final class Timeline {
   private static final long FINGERPRINT_MASK = (1L << 35) - 1;
 
   private final NavigableMap<Long, Term> termsByFirstIndex = new TreeMap<>();
+
+  /** In memory, the positions of a term have these numbers instead of the teams' names. */
+  private final Map<String, Integer> numbersByTeam = new HashMap<>();
+
   private List<Ancestor> ancestors = List.of();
 
   /** A log index and the ID of the term that it lies in. */
@@ -127,12 +131,36 @@ public final class Timeline {
   }
 
   void load(Store store) {
-    Table.TIMELINE.loadRows(store, CODEC, term -> termsByFirstIndex.put(term.index, term));
+    Table.TIMELINE.loadRows(store, CODEC, this::addTerm);
     updateAncestors();
   }
 
+  /** Returns the size of the teams' positions in memory. */
+  long countPositionBytes() {
+    return termsByFirstIndex.values().stream()
+        .mapToLong(term -> term.start == null ? 0 : term.start.teamPositions.length)
+        .sum();
+  }
+
+  private void addTerm(Term stored) {
+    Start start = stored.start == null ? null : replaceTeamNames(stored.start);
+    termsByFirstIndex.put(stored.index, new Term(stored.timelineId, stored.index, start));
+  }
+
+  private Start replaceTeamNames(Start stored) {
+    ByteWriter positions = new ByteWriter();
+    for (ByteReader reader = new ByteReader(stored.teamPositions); reader.hasRemaining(); ) {
+      positions
+          .writeVarint(
+              numbersByTeam.computeIfAbsent(reader.readString(), _ -> numbersByTeam.size()))
+          .writeVarint(reader.readVarint())
+          .writeVarint(reader.readVarint());
+    }
+    return new Start(stored.previousIndex, positions.toByteArray());
+  }
+
   private void putTerm(Term term, ChangeTracker changes) {
-    termsByFirstIndex.put(term.index, term);
+    addTerm(term);
     changes.getNextCheckpoint().putRow(Table.TIMELINE.createKey(term.index), CODEC, term);
   }
 
@@ -154,10 +182,11 @@ public final class Timeline {
     return termsByFirstIndex.sequencedValues().reversed().stream().limit(count).toList();
   }
 
-  private static TeamPosition findTeamPosition(@Nullable Start start, String team) {
-    if (start != null) {
+  private TeamPosition findTeamPosition(@Nullable Start start, String team) {
+    Integer number = numbersByTeam.get(team);
+    if (start != null && number != null) {
       for (ByteReader reader = new ByteReader(start.teamPositions); reader.hasRemaining(); ) {
-        boolean isTeam = reader.readString().equals(team);
+        boolean isTeam = reader.readVarint() == number;
         TeamPosition position = new TeamPosition(reader.readVarint(), reader.readVarint());
         if (isTeam) {
           return position;

@@ -39,8 +39,8 @@ public final class WriteRules {
 
   private static final long LOST_VERSION = -1;
 
-  /** Keeps a hold within a log entry. Only implicit dependencies can exceed it. */
-  private static final int MAX_BASIS_BYTES = 6 << 20;
+  /** Keeps the holds of a push within a log entry. Only implicit dependencies can exceed it. */
+  static final int MAX_BASIS_BYTES = 6 << 20;
 
   private static final String DISCARDED_LIMIT_DETAIL =
       "the patient's held and discarded writes have reached the limit of %d writes or %d bytes; purge discarded writes"
@@ -188,7 +188,7 @@ public final class WriteRules {
     PatientImage image = view.getImage();
     image.loadRecords(unwrittenRecords);
     return !image.listPossibleUnseenPurges(unwrittenRecords, seen.getLowestVersion()).isEmpty()
-        // A finder keeps every finding, so each record gets its own.
+        // The first conflict ends the search.
         || unwrittenRecords.stream()
             .map(record -> ConflictFinder.createEmptyUpdates(List.of(record)))
             .anyMatch(update -> findConflicts(image, update, seen).hasFindings());

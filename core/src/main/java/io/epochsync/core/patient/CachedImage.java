@@ -105,7 +105,7 @@ final class CachedImage extends Cache.Item {
     long outdatedEntryCount = image == null ? -1 : image.foldedEntryCount;
     return copy.createLoad(
         this,
-        copy.content.estimateLoadBytes(),
+        copy.estimateLoadBytes(),
         (snapshot, store) -> {
           PatientImage loaded = snapshot.loadImage(store, scope);
           if (loaded == null) {

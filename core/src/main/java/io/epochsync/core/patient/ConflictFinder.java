@@ -12,8 +12,12 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.BinaryOperator;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,15 +28,24 @@ public final class ConflictFinder {
   /** Copying this many bytes takes about as long as checking one field. */
   private static final int BYTES_PER_SCAN_COST = 256;
 
+  private final Operations operations;
   private final Function<String, RecordState> records;
   private final long unstampedVersionBound;
   private final Hashes hashes;
   private final SeenVersions seen;
+  private final int maxUnnamedCount;
+  private final BinaryOperator<Finding> selector;
   private final Map<MutationResult.Conflict, Long> versionsByConflict = new LinkedHashMap<>();
+
+  /** By record, one finding for the unnamed fields beyond {@link #maxUnnamedCount}. */
+  private final Map<String, Finding> mergedFindings = new LinkedHashMap<>();
+
   private final Set<Long> unseenDeletions = new HashSet<>();
   private final BitSet fieldBits = new BitSet();
   private final BitSet operationBits = new BitSet();
   private final Map<Long, UnseenFields> unseenFieldsByRecord = new HashMap<>();
+  private final Map<Long, Integer> maxFieldCounts = new HashMap<>();
+  private int unnamedCount;
   private int fieldCount;
   private long scanCost;
 
@@ -45,6 +58,7 @@ public final class ConflictFinder {
   /**
    * The fields of one record that have an unseen change.
    *
+   * @param fieldHashes all of them, or one more than any operation on the record names
    * @param unreported by field hash, those that every operation so far has named
    */
   private record UnseenFields(Set<Long> fieldHashes, Map<Long, Finding> unreported) {}
@@ -52,22 +66,38 @@ public final class ConflictFinder {
   /** Checks {@code operations} against {@code image}. It can miss. */
   public ConflictFinder(
       PatientImage image, Operations operations, SeenVersions seen, Hashes hashes) {
-    this(image::getRecord, image.getUnstampedVersionBound(), operations, seen, hashes);
+    this(
+        image::getRecord,
+        image.getUnstampedVersionBound(),
+        operations,
+        seen,
+        hashes,
+        0,
+        (first, _) -> first);
   }
 
+  /**
+   * A small write can meet millions of fields that it does not name. Beyond {@code maxUnnamedCount}
+   * of those, {@code selector} keeps one finding for each record.
+   */
   ConflictFinder(
       Function<String, RecordState> records,
       long unstampedVersionBound,
       Operations operations,
       SeenVersions seen,
-      Hashes hashes) {
+      Hashes hashes,
+      int maxUnnamedCount,
+      BinaryOperator<Finding> selector) {
+    this.operations = operations;
+    this.maxUnnamedCount = maxUnnamedCount;
+    this.selector = selector;
     this.records = records;
     this.unstampedVersionBound = unstampedVersionBound;
     this.hashes = hashes;
     this.seen = seen;
     int operationIndex = 0;
     for (OperationScanner scanner = operations.scan(); scanner.nextOperation(); operationIndex++) {
-      checkOperation(operations, scanner, operationIndex);
+      checkOperation(scanner, operationIndex);
     }
   }
 
@@ -77,7 +107,7 @@ public final class ConflictFinder {
   }
 
   public boolean hasFindings() {
-    return !versionsByConflict.isEmpty();
+    return !versionsByConflict.isEmpty() || !mergedFindings.isEmpty();
   }
 
   /** Returns the work for fields that the operations do not name, in units of one small field. */
@@ -97,12 +127,14 @@ public final class ConflictFinder {
   }
 
   List<Finding> listFindings() {
-    return versionsByConflict.entrySet().stream()
-        .map(entry -> new Finding(entry.getKey(), entry.getValue()))
+    return Stream.concat(
+            versionsByConflict.entrySet().stream()
+                .map(entry -> new Finding(entry.getKey(), entry.getValue())),
+            mergedFindings.values().stream())
         .toList();
   }
 
-  private void checkOperation(Operations operations, OperationScanner scanner, int operationIndex) {
+  private void checkOperation(OperationScanner scanner, int operationIndex) {
     long recordHash = HashedOperations.hashRecord(hashes, operations, scanner);
     RecordState record = records.apply(scanner.getRecord());
     RecordHistory history = record.getHistory();
@@ -127,7 +159,7 @@ public final class ConflictFinder {
     if (content != null && (isDelete || seen.isWholeRecord(recordHash))) {
       checkUnnamedFields(
           unseenFieldsByRecord.computeIfAbsent(
-              recordHash, _ -> findUnseenFields(content, recordHash, history)),
+              recordHash, _ -> findUnseenFields(content, recordHash, history, checkedFields)),
           checkedFields,
           operationIndex);
     }
@@ -142,14 +174,53 @@ public final class ConflictFinder {
     for (var entries = unseen.unreported.entrySet().iterator(); entries.hasNext(); ) {
       Map.Entry<Long, Finding> entry = entries.next();
       if (!namedFields.contains(entry.getKey())) {
-        addFinding(entry.getValue());
+        addUnnamedFinding(entry.getValue());
         entries.remove();
       }
     }
   }
 
+  /** Reports the fields outside {@code namedFields} at once, so that they need no memory. */
   private UnseenFields findUnseenFields(
-      RecordContent content, long recordHash, RecordHistory history) {
+      RecordContent content, long recordHash, RecordHistory history, Set<Long> namedFields) {
+    UnseenFields unseen = new UnseenFields(new HashSet<>(), new LinkedHashMap<>());
+    visitUnseenFields(
+        content,
+        recordHash,
+        history,
+        (fieldHash, finding) -> {
+          if (unseen.fieldHashes.size() <= getMaxFieldCount(recordHash)) {
+            unseen.fieldHashes.add(fieldHash);
+          }
+          if (namedFields.contains(fieldHash)) {
+            unseen.unreported.put(fieldHash, finding);
+          } else {
+            addUnnamedFinding(finding);
+          }
+        });
+    return unseen;
+  }
+
+  /** Returns the number of fields of the largest operation on a record of this write. */
+  private int getMaxFieldCount(long recordHash) {
+    if (maxFieldCounts.isEmpty()) {
+      for (OperationScanner scanner = operations.scan(); scanner.nextOperation(); ) {
+        long hash = HashedOperations.hashRecord(hashes, operations, scanner);
+        int count = 0;
+        while (scanner.nextField()) {
+          count++;
+        }
+        maxFieldCounts.merge(hash, count, Math::max);
+      }
+    }
+    return Objects.requireNonNull(maxFieldCounts.get(recordHash));
+  }
+
+  private void visitUnseenFields(
+      RecordContent content,
+      long recordHash,
+      RecordHistory history,
+      BiConsumer<Long, Finding> visitor) {
     // Only the hash of a removed field's name is stored, so its conflict names the record.
     MutationResult.Conflict removal = new MutationResult.Conflict(content.getRecord(), null);
     Map<Long, Finding> removed = new LinkedHashMap<>();
@@ -161,7 +232,7 @@ public final class ConflictFinder {
             removed.put(fieldHash, new Finding(removal, version));
           }
         });
-    Map<Long, Finding> findings = new LinkedHashMap<>();
+
     if (!removed.isEmpty()
         || history.getDefaultStamp().getForeignVersion(seen.getOwnHash())
             > seen.getLowestVersion()) {
@@ -173,14 +244,27 @@ public final class ConflictFinder {
         removed.remove(fieldHash);
         Finding finding = checkField(fields, recordHash, fieldHash, history, true);
         if (finding != null) {
-          findings.put(fieldHash, finding);
+          visitor.accept(fieldHash, finding);
         }
       }
     }
     if (seen.isWholeRecord(recordHash)) {
-      findings.putAll(removed);
+      removed.forEach(visitor);
     }
-    return new UnseenFields(new HashSet<>(findings.keySet()), findings);
+  }
+
+  private void addUnnamedFinding(Finding finding) {
+    if (unnamedCount < maxUnnamedCount) {
+      int previousCount = versionsByConflict.size();
+      addFinding(finding);
+      unnamedCount += versionsByConflict.size() - previousCount;
+    } else {
+      String record = finding.conflict.record();
+      mergedFindings.merge(
+          record,
+          new Finding(new MutationResult.Conflict(record, null), finding.version),
+          selector);
+    }
   }
 
   private void addFinding(Finding finding) {

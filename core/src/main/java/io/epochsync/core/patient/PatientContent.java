@@ -27,6 +27,9 @@ public final class PatientContent {
   /** About the largest size of a held write in an image row. */
   private static final long HELD_WRITE_BYTES = 256;
 
+  /** About the objects of a held or discarded write in a decoded ledger. */
+  private static final long DECODED_HELD_WRITE_BYTES = 600;
+
   static final long NO_ID = 0;
   private static final ContentRows NO_ROWS = ContentRows.ofStored(NO_ID);
 
@@ -92,10 +95,11 @@ public final class PatientContent {
   }
 
   /** Returns about the memory that a load of the image and the journal needs. */
-  long estimateLoadBytes() {
+  long estimateLoadBytes(int heldCount) {
     return Math.min(recordBytesBound, Limits.MAX_REQUEST_BYTES)
         + storedJournalBytes
-        + bufferedBytes;
+        + bufferedBytes
+        + DECODED_HELD_WRITE_BYTES * heldCount;
   }
 
   /** Returns whether {@link #linkEntry} has charged unstored entries for their decoded form. */

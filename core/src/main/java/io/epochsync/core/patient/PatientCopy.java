@@ -478,11 +478,16 @@ public final class PatientCopy extends PagedValue<PatientCopy.Row> {
   private Prefetch.Load createViewLoad() {
     return createLoad(
         new ViewLoadKey(this),
-        content.estimateLoadBytes(),
+        estimateLoadBytes(),
         (snapshot, store) -> {
           PatientIndex index = snapshot.loadIndex(store);
           return index == null ? null : () -> installView(index);
         });
+  }
+
+  /** Returns about the memory that a load of the image needs, without its pages. */
+  public long estimateLoadBytes() {
+    return content.estimateLoadBytes(getHeldTotals().count());
   }
 
   /** Returns a load that runs {@code reader} on a worker. It returns null if the rows are gone. */
@@ -494,6 +499,7 @@ public final class PatientCopy extends PagedValue<PatientCopy.Row> {
     return new Prefetch.Load(
         key,
         byteCount,
+        /* isContent= */ true,
         store -> {
           Prefetch.Installation prepared = reader.apply(snapshot, store);
           return () ->

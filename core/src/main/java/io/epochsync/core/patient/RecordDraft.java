@@ -7,6 +7,7 @@ import io.epochsync.protocol.Operations;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BinaryOperator;
 
 /** A copy of some records of a patient, on which writes can be tried. Not thread-safe. */
 public final class RecordDraft {
@@ -29,9 +30,23 @@ public final class RecordDraft {
     return version;
   }
 
-  public List<ConflictFinder.Finding> findConflicts(Operations operations, SeenVersions seen) {
+  /**
+   * Beyond {@code maxUnnamedCount} fields that the operations do not name, {@code selector} keeps
+   * one finding for each record.
+   */
+  public List<ConflictFinder.Finding> findConflicts(
+      Operations operations,
+      SeenVersions seen,
+      int maxUnnamedCount,
+      BinaryOperator<ConflictFinder.Finding> selector) {
     return new ConflictFinder(
-            range::getOrCreateRecord, unstampedVersionBound, operations, seen, hashes)
+            range::getOrCreateRecord,
+            unstampedVersionBound,
+            operations,
+            seen,
+            hashes,
+            maxUnnamedCount,
+            selector)
         .listFindings();
   }
 

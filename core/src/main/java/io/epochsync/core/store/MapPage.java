@@ -142,6 +142,7 @@ final class MapPage<R, V extends PagedValue<R>> extends Cache.Item {
     return new Prefetch.Load(
         this,
         TYPICAL_BYTES,
+        /* isContent= */ false,
         source -> {
           byte[] bytes = source.get(map.createKey(Table.MAP_PAGE, firstKey));
           List<R> rows = bytes == null ? null : map.decodeRows(bytes);

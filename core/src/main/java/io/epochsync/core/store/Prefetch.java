@@ -24,9 +24,11 @@ public final class Prefetch {
    *
    * @param key equal for loads that can replace each other
    * @param byteCount about the memory that the job needs
+   * @param isContent whether it reads the content of a patient
    * @param job runs on any thread
    */
-  public record Load(Object key, long byteCount, Function<Store, Installation> job) {}
+  public record Load(
+      Object key, long byteCount, boolean isContent, Function<Store, Installation> job) {}
 
   /** The part of a load that runs on the state thread. */
   public interface Installation {

@@ -168,6 +168,54 @@ final class LargeReviewTest {
         .containsExactly(new ConflictFinder.Finding(new MutationResult.Conflict("k11", null), 12));
   }
 
+  @Test
+  void planOfASmallWriteNamesOnlyTheRecordsOfManyUnnamedFields() {
+    List<String> records = IntStream.range(0, 12).mapToObj(index -> "r" + index).toList();
+    records.forEach(record -> cluster.writeRecords(NORTH, "p1", createWideOperation(record, "1")));
+    Operation[] deletes = records.stream().map(Operation::delete).toArray(Operation[]::new);
+    pushMutations(List.of(PatientFixture.createDependent("k", 0, List.of(), deletes)));
+
+    ReleasePlan plan =
+        ReleasePlan.create(getImage(), List.of("k"), leader.getPartition().getHashes());
+
+    assertThat(plan.steps().getFirst().conflicts())
+        .containsExactlyElementsOf(
+            IntStream.range(0, 12)
+                .mapToObj(
+                    index ->
+                        new ConflictFinder.Finding(
+                            new MutationResult.Conflict("r" + index, null), index + 1))
+                .toList());
+  }
+
+  @Test
+  void holdsWithManyImplicitDependenciesTakeSeparateEntries() {
+    List<Operation> updates =
+        Stream.of("a", "b", "c").map(record -> Operation.update(record)).toList();
+    for (int start = 0; start < 35_000; start += 5_000) {
+      pushMutations(
+          IntStream.range(start, start + 5_000)
+              .mapToObj(
+                  index ->
+                      PatientFixture.createDependent(
+                          LONG_ID + index, 0, List.of(), updates.toArray(Operation[]::new)))
+              .toList());
+    }
+
+    List<WriteOutcome> outcomes =
+        pushMutations(
+            updates.stream()
+                .map(update -> PatientFixture.createDependent(update.record(), 0, null, update))
+                .toList());
+
+    assertThat(lastEntryBytes).isLessThan(8 << 20);
+    assertThat(outcomes)
+        .containsExactly(
+            new WriteOutcome.Decided(MutationResult.refused(Reason.DEPENDS_ON_HELD)),
+            new WriteOutcome.Reroute(),
+            new WriteOutcome.Reroute());
+  }
+
   private static Operation createWideOperation(String value) {
     return createWideOperation(LONG_ID, value);
   }

@@ -39,12 +39,21 @@ public final class AuditTrail {
     int countRecords() {
       return event.records().size();
     }
+
+    Item withoutRecords() {
+      return new Item(position, event.withoutRecords());
+    }
   }
 
   /** Selects the events at or after {@code start}. */
-  record Query(Position start, long sinceMillis, @Nullable Target target, int limit) {}
+  record Query(
+      Position start, long sinceMillis, @Nullable Target target, MergedListing.PartLimit limit) {}
 
-  record Answer(List<Item> items, boolean hasMore) {}
+  record Answer(List<Item> items, boolean hasMore, boolean isPartial) {
+    MergedListing.Prefix<Item> toPrefix() {
+      return new MergedListing.Prefix<>(items, hasMore, isPartial);
+    }
+  }
 
   private AuditTrail() {}
 
@@ -59,22 +68,23 @@ public final class AuditTrail {
             ? new Position(Math.max(0, filter.sinceMillis()), 0, 0)
             : parseSuccessor(after);
     MergedListing listing = new MergedListing(limit, view.getPartitionCount());
-    return router
-        .callAllLeaders(
-            LIST,
-            new Query(
-                start,
-                Math.max(0, filter.sinceMillis()),
-                filter.target(),
-                listing.getPartitionLimit()))
+    Comparator<Item> order = Comparator.comparing(Item::position, ORDER);
+    return listing
+        .readAnswers(
+            (partition, partLimit) ->
+                router.callLeader(
+                    partition,
+                    LIST,
+                    new Query(
+                        start, Math.max(0, filter.sinceMillis()), filter.target(), partLimit)),
+            Answer::toPrefix,
+            order)
         .thenApply(
             answers -> {
               AdminService.Listing<Item> page =
                   listing.mergeParts(
-                      answers.stream()
-                          .map(answer -> MergedListing.Part.ofPrefix(answer.items, answer.hasMore))
-                          .toList(),
-                      Comparator.comparing(Item::position, ORDER),
+                      answers.stream().map(answer -> answer.toPrefix().toPart()).toList(),
+                      order,
                       Item::countRecords,
                       last -> formatPosition(last.position));
               return new AdminService.Listing<>(
@@ -121,7 +131,8 @@ public final class AuditTrail {
                         .andThen(entries -> createAnswer(entries, partition, query.limit))));
   }
 
-  private static Answer createAnswer(Stream<AuditLog.Entry> entries, int partition, int limit) {
+  private static Answer createAnswer(
+      Stream<AuditLog.Entry> entries, int partition, MergedListing.PartLimit limit) {
     Iterator<Item> items =
         entries
             .map(
@@ -130,6 +141,7 @@ public final class AuditTrail {
                         new Position(entry.orderMillis(), partition, entry.sequence()),
                         entry.event()))
             .iterator();
-    return new Answer(MergedListing.takeItems(items, limit, Item::countRecords), items.hasNext());
+    var prefix = MergedListing.takePrefix(items, limit, Item::countRecords, Item::withoutRecords);
+    return new Answer(prefix.items(), prefix.hasMore(), prefix.isPartial());
   }
 }

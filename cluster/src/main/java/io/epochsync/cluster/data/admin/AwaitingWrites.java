@@ -9,7 +9,6 @@ import io.epochsync.cluster.data.fence.PageMemory;
 import io.epochsync.cluster.data.replica.PartitionReplica;
 import io.epochsync.cluster.data.routing.Directories;
 import io.epochsync.cluster.data.routing.PartitionCall;
-import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.core.model.Hashes;
 import io.epochsync.core.partition.PartitionConfig;
 import io.epochsync.core.partition.ReleasePlan;
@@ -80,6 +79,7 @@ public final class AwaitingWrites {
               }
               Hashes hashes = replica.getState().getHashes();
               ContentSnapshot snapshot = copy.createSnapshot();
+              long loadBytes = copy.estimateLoadBytes();
               Function<Store, Answer> job =
                   store ->
                       new Answer(
@@ -95,8 +95,8 @@ public final class AwaitingWrites {
                   .thenCompose(
                       memory ->
                           replica
-                              .store
-                              .runJob(EventLoop.Priority.READ, job)
+                              .loader
+                              .readContent(loadBytes, job)
                               .whenComplete((_, _) -> memory.release()));
             });
   }

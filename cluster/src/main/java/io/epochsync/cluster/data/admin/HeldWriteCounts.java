@@ -155,8 +155,10 @@ public final class HeldWriteCounts {
     }
     List<PatientCount> counts = new ArrayList<>();
     int maxVisitedCount = query.home == null ? HeldWriteListing.MAX_VISITED_ENTRIES : 1;
-    for (int visitedCount = 0;
-        visitedCount < maxVisitedCount && !cursors.isEmpty();
+    for (int visitedCount = 0, teamCount = 0;
+        visitedCount < maxVisitedCount
+            && teamCount < NodeReportService.MAX_PAGE_TEAM_COUNT
+            && !cursors.isEmpty();
         visitedCount++) {
       EntryCursor cursor = cursors.remove();
       HeldListing.Entry entry = cursor.entry;
@@ -169,6 +171,7 @@ public final class HeldWriteCounts {
                 totals.getUndecidedCount(),
                 totals.firstHeldAtMillis(),
                 MovingPatients.Source.find(listing, entry)));
+        teamCount += counts.getLast().teams.size();
       }
       addCursor(cursors, cursor.remainder);
     }

@@ -118,6 +118,7 @@ public final class HeldWriteListing {
       String patient,
       @Nullable TeamRef admissionTeam,
       ContentSnapshot content,
+      long loadBytes,
       MovingPatients.@Nullable Source source) {}
 
   /** The homes of one answer, which ends after {@code endPatient} unless that is null. */
@@ -221,8 +222,9 @@ public final class HeldWriteListing {
     var sources = selection.homes.stream().flatMap(home -> Stream.ofNullable(home.source)).toList();
     return (selection.homes.isEmpty()
             ? completedFuture(finishAnswer(selection, List.of()))
-            : replica.store.runJob(
-                EventLoop.Priority.READ, store -> readWrites(store, selection, query)))
+            : replica.loader.readContent(
+                selection.homes.stream().mapToLong(Home::loadBytes).max().orElseThrow(),
+                store -> readWrites(store, selection, query)))
         .thenApply(answer -> new Reply(answer, departures, sources));
   }
 
@@ -281,6 +283,7 @@ public final class HeldWriteListing {
         entry.patient(),
         listed == null ? null : listed.findAdmissionTeam(),
         copy.createSnapshot(),
+        copy.estimateLoadBytes(),
         MovingPatients.Source.find(state.getHeldListing(), entry));
   }
 

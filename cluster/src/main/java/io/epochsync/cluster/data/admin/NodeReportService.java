@@ -17,9 +17,13 @@ import io.epochsync.core.directory.Directory;
 import io.epochsync.core.directory.PatientEntry;
 import io.epochsync.core.directory.Purge;
 import io.epochsync.core.partition.Partition;
+import io.epochsync.core.patient.PatientCopy;
 import io.epochsync.core.team.DeviceSync;
 import io.epochsync.core.team.Member;
 import io.epochsync.core.team.Team;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -38,6 +42,9 @@ public final class NodeReportService implements ReportService {
       PartitionCall.createQuery(
           RpcTypes.LIST_DEVICES, TeamQuery.class, Devices.class, NodeReportService::readDevices);
 
+  /** A page of patients ends after this many names of teams, so that it fits an RPC. */
+  static final int MAX_PAGE_TEAM_COUNT = 20_000;
+
   private final EventLoop loop;
   private final ClusterView view;
   private final PartitionRouter router;
@@ -52,7 +59,8 @@ public final class NodeReportService implements ReportService {
 
   private record Devices(List<DeviceSync> items) {}
 
-  private record Patients(List<PatientSummary> items) {}
+  /** The list goes on if {@code items} has more than {@code pageLength}. */
+  private record Patients(List<PatientSummary> items, int pageLength) {}
 
   public NodeReportService(
       EventLoop loop,
@@ -134,7 +142,8 @@ public final class NodeReportService implements ReportService {
             callTeam(team, LIST_PATIENTS, createQuery(team, after, limit))
                 .thenApply(
                     patients ->
-                        AdminService.Listing.cut(patients.items, limit, PatientSummary::patient)));
+                        AdminService.Listing.cut(
+                            patients.items, patients.pageLength, PatientSummary::patient)));
   }
 
   @Override
@@ -206,17 +215,21 @@ public final class NodeReportService implements ReportService {
   }
 
   private static Patients readPatients(Partition state, TeamQuery query) {
-    return new Patients(
-        Stream.ofNullable(state.findTeam(query.team))
-            .flatMap(team -> team.streamCopiesAfter(query.after))
-            .limit(query.limit)
-            .map(
-                copy ->
-                    new PatientSummary(
-                        copy.getPatient(),
-                        copy.getAssignment().getTeamNames(),
-                        copy.getAssignment().epoch(),
-                        copy.getVersion()))
-            .toList());
+    Team team = state.findTeam(query.team);
+    Iterator<PatientCopy> copies =
+        team == null ? Collections.emptyIterator() : team.streamCopiesAfter(query.after).iterator();
+    List<PatientSummary> items = new ArrayList<>();
+    for (int teamCount = 0; copies.hasNext(); ) {
+      PatientCopy copy = copies.next();
+      List<String> teams = copy.getAssignment().getTeamNames();
+      items.add(
+          new PatientSummary(
+              copy.getPatient(), teams, copy.getAssignment().epoch(), copy.getVersion()));
+      teamCount += teams.size();
+      if (items.size() == query.limit || teamCount > MAX_PAGE_TEAM_COUNT) {
+        return new Patients(items, items.size() - 1);
+      }
+    }
+    return new Patients(items, items.size());
   }
 }

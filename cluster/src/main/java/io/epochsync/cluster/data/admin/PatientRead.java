@@ -135,14 +135,14 @@ public final class PatientRead implements GatedTransmission.Sender {
               long readEpoch = team.getReadEpoch();
               Assignment assignment = copy.getAssignment();
               ContentSnapshot snapshot = copy.createSnapshot();
+              long loadBytes = copy.estimateLoadBytes();
               return reserveMemory(copy)
                   .thenCompose(
                       memory ->
                           replica
-                              .store
-                              .runJob(
-                                  EventLoop.Priority.READ,
-                                  store -> extractResponse(assignment, snapshot, store))
+                              .loader
+                              .readContent(
+                                  loadBytes, store -> extractResponse(assignment, snapshot, store))
                               .thenCompose(extraction -> extraction)
                               .thenApply(
                                   extracted ->

@@ -35,11 +35,16 @@ public final class PurgeListing {
 
   record Position(long fencedAtMillis, String purge) {}
 
-  record Query(Position after, int limit) {}
+  record Query(Position after, MergedListing.PartLimit limit) {}
 
-  record Answer(List<Purge> purges, boolean hasMore, long total) {
+  record Answer(List<Purge> purges, boolean hasMore, boolean isPartial, long total) {
+    MergedListing.Prefix<Purge> toPrefix() {
+      return new MergedListing.Prefix<>(purges, hasMore, isPartial);
+    }
+
     Answer withoutErasures() {
-      return new Answer(purges.stream().map(Purge::withoutErasure).toList(), hasMore, total);
+      return new Answer(
+          purges.stream().map(Purge::withoutErasure).toList(), hasMore, isPartial, total);
     }
   }
 
@@ -49,18 +54,18 @@ public final class PurgeListing {
       ClusterView view, PartitionRouter router, @Nullable String after, int limit) {
     Position position = after == null ? new Position(Long.MAX_VALUE, "") : parsePosition(after);
     MergedListing listing = new MergedListing(limit, view.getPartitionCount());
-    return router
-        .callAllLeaders(LIST, new Query(position, listing.getPartitionLimit()))
+    return listing
+        .readAnswers(
+            (partition, partLimit) ->
+                router.callLeader(partition, LIST, new Query(position, partLimit)),
+            Answer::toPrefix,
+            PURGE_ORDER)
         .thenCompose(answers -> checkErasures(router, answers))
         .thenApply(
             answers ->
                 listing
                     .mergeParts(
-                        answers.stream()
-                            .map(
-                                answer ->
-                                    MergedListing.Part.ofPrefix(answer.purges, answer.hasMore))
-                            .toList(),
+                        answers.stream().map(answer -> answer.toPrefix().toPart()).toList(),
                         PURGE_ORDER,
                         PurgeListing::countRecords,
                         last -> last.fencedAtMillis() + "-" + last.id())
@@ -99,7 +104,7 @@ public final class PurgeListing {
     List<String> ids =
         ledger
             .streamIdsAfter(query.after.fencedAtMillis, query.after.purge)
-            .limit(query.limit + 1L)
+            .limit(query.limit.itemCount() + 1L)
             .toList();
     long total = ledger.getPurgeCount();
     return ledger
@@ -107,10 +112,9 @@ public final class PurgeListing {
         .andThen(Stream::iterator)
         .andThen(
             purges ->
-                new Answer(
-                    MergedListing.takeItems(purges, query.limit, PurgeListing::countRecords),
-                    purges.hasNext(),
-                    total));
+                MergedListing.takePrefix(
+                    purges, query.limit, PurgeListing::countRecords, Purge::withoutRecords))
+        .andThen(prefix -> new Answer(prefix.items(), prefix.hasMore(), prefix.isPartial(), total));
   }
 
   private static int countRecords(Purge purge) {

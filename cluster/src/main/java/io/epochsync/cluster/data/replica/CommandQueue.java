@@ -1,5 +1,6 @@
 package io.epochsync.cluster.data.replica;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.epochsync.cluster.ClusterView;
@@ -11,6 +12,7 @@ import io.epochsync.cluster.data.CopyAdmission;
 import io.epochsync.cluster.data.DeviceQuota;
 import io.epochsync.cluster.data.HeldWriteQuota;
 import io.epochsync.cluster.data.ShortageGuard;
+import io.epochsync.consensus.RaftGroup;
 import io.epochsync.consensus.UnavailableException;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
@@ -18,14 +20,17 @@ import io.epochsync.core.command.Authority;
 import io.epochsync.core.command.Command;
 import io.epochsync.core.command.CommandResult;
 import io.epochsync.core.command.LogEntry;
+import io.epochsync.core.command.WriteOutcome;
 import io.epochsync.core.directory.AccessOperation;
 import io.epochsync.core.export.RestoreItem;
 import io.epochsync.core.partition.Reservation;
 import io.epochsync.core.partition.StoredReleases;
 import io.epochsync.core.patient.ContentChunk;
 import io.epochsync.protocol.ApiException;
+import io.epochsync.protocol.ErrorCode;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -38,6 +43,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CommandQueue {
   private static final int MAX_ENTRY_WEIGHT = 256 << 10;
+
+  /** Leaves room for the earlier commands of the entry. */
+  private static final int MAX_COMMAND_BYTES =
+      RaftGroup.MAX_PAYLOAD_BYTES - MAX_ENTRY_WEIGHT - 1024;
 
   /** Commands wait to share an entry while this many are uncommitted. */
   private static final int BATCHING_ENTRY_COUNT = 2;
@@ -235,15 +244,23 @@ public final class CommandQueue {
     if (closure != null) {
       return failedFuture(closure);
     }
+    if (command instanceof Command.Review undecided) {
+      // Its entry would have this result too, and the caller repeats it every few milliseconds.
+      return completedFuture(
+          new CommandResult.Written(
+              Collections.nCopies(undecided.keys().size(), new WriteOutcome.Reroute()), List.of()));
+    }
+
+    byte[] encoded = Command.CODEC.encode(command);
     CopyAdmission.Grant diskSpace;
     try {
+      requireEntrySpace(encoded);
       diskSpace = shortages.copies.reserveSpace(replica.partition, reservation.getCopies());
     } catch (ApiException refusal) {
       reservation.cancelDecisions();
       return failedFuture(refusal);
     }
 
-    byte[] encoded = Command.CODEC.encode(command);
     replica.addLoad(1 + encoded.length / 1024);
     Pending pending =
         new Pending(
@@ -262,6 +279,18 @@ public final class CommandQueue {
     queue.add(pending);
     scheduleFlush();
     return pending.result;
+  }
+
+  /** An oversized command would fail the others of its entry too, and at every attempt. */
+  private static void requireEntrySpace(byte[] command) {
+    if (command.length > MAX_COMMAND_BYTES) {
+      throw new ApiException(
+          ErrorCode.TOO_LARGE,
+          "the request needs a log entry of "
+              + command.length
+              + " bytes, and the limit is "
+              + MAX_COMMAND_BYTES);
+    }
   }
 
   private void scheduleFlush() {

@@ -69,6 +69,7 @@ public final class PartitionReplica implements DataPlane.Replica, PartitionListe
       PartitionRouter router,
       SharedBuilds builds,
       StateCaches caches,
+      LoadAdmission loads,
       PageMemory pageMemory,
       CheckpointBacklog backlog,
       BulkLoad bulkLoad,
@@ -92,7 +93,7 @@ public final class PartitionReplica implements DataPlane.Replica, PartitionListe
     leases = new LeaseHolder(loop, view, config, router, partition, appliedIndex);
     gate = new SendGate(loop, config, leases, appliedIndex);
     watchers = new TeamWatchers(loop, shardWaiters);
-    loader = new StateLoader(loop, caches, this);
+    loader = new StateLoader(loop, caches, loads, this);
     stateMachine =
         new PartitionStateMachine(
             loop, view, config, hashes, builds, caches, backlog, bulkLoad, decisions, eraser, this,

@@ -8,6 +8,7 @@ import io.epochsync.core.patient.PatientCopy;
 import io.epochsync.core.store.Cache;
 import io.epochsync.core.store.Prefetch;
 import io.epochsync.core.store.StateCaches;
+import io.epochsync.core.store.Store;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -16,6 +17,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the loads that operations on one replica's state have missed. Owned by the event loop. */
@@ -25,16 +27,22 @@ public final class StateLoader {
 
   private final EventLoop loop;
   private final StateCaches caches;
+  private final LoadAdmission admission;
   private final PartitionReplica replica;
   private final Map<LoadKey, CompletableFuture<Void>> runningLoads = new HashMap<>();
 
   /** For each running load, the operations that will pin its item. */
   private final Map<LoadKey, List<Prefetch>> waiters = new HashMap<>();
 
-  /** An urgent operation does not wait for a background job that loads the same item. */
-  private record LoadKey(Object item, EventLoop.Priority priority) {}
+  /**
+   * An urgent operation does not wait for a background job that loads the same item, and an entry
+   * waits for no admission.
+   */
+  private record LoadKey(Object item, EventLoop.Priority priority, boolean needsAdmission) {}
 
-  StateLoader(EventLoop loop, StateCaches caches, PartitionReplica replica) {
+  StateLoader(
+      EventLoop loop, StateCaches caches, LoadAdmission admission, PartitionReplica replica) {
+    this.admission = admission;
     this.loop = loop;
     this.caches = caches;
     this.replica = replica;
@@ -47,6 +55,11 @@ public final class StateLoader {
         prefetch ->
             replica.getState().store.attempt(prefetch, () -> query.apply(replica.getState())),
         CompletableFuture::completedFuture);
+  }
+
+  /** Runs {@code job}, which decodes about {@code byteCount} of patients' content on a worker. */
+  public <T> CompletableFuture<T> readContent(long byteCount, Function<Store, T> job) {
+    return admission.runJob(byteCount, () -> replica.store.runJob(EventLoop.Priority.READ, job));
   }
 
   /** Returns the copy, which is valid in the task that completes the result. */
@@ -68,61 +81,94 @@ public final class StateLoader {
       return continuation.apply(Objects.requireNonNull(value));
     }
     CompletableFuture<T> loaded = new CompletableFuture<>();
-    repeatAttempt(priority, prefetch, attempt, loaded);
-    return loaded.whenComplete((_, _) -> prefetch.releaseItems()).thenCompose(continuation);
+    LoadAdmission.Ticket ticket = admission.createTicket();
+    repeatAttempt(priority, prefetch, ticket, attempt, loaded);
+    return loaded
+        .whenComplete(
+            (_, _) -> {
+              prefetch.releaseItems();
+              ticket.release();
+            })
+        .thenCompose(continuation);
   }
 
   /**
    * Runs the loads that the next entry waits for. Even a long one must not wait for checkpoints.
    */
   CompletableFuture<Void> runEntryLoads(Prefetch prefetch) {
-    return runLoads(EventLoop.Priority.URGENT, EventLoop.Priority.URGENT, prefetch);
+    return runLoads(EventLoop.Priority.URGENT, EventLoop.Priority.URGENT, prefetch, null);
   }
 
-  /** Runs the loads of {@code prefetch}, which pins their items. */
+  /**
+   * Runs the loads of {@code prefetch}, which pins their items. With a {@code ticket}, those of
+   * content wait for admission.
+   */
   private CompletableFuture<Void> runLoads(
-      EventLoop.Priority priority, EventLoop.Priority longJobPriority, Prefetch prefetch) {
+      EventLoop.Priority priority,
+      EventLoop.Priority longJobPriority,
+      Prefetch prefetch,
+      LoadAdmission.@Nullable Ticket ticket) {
+    List<CompletableFuture<Void>> awaited = new ArrayList<>();
+    Map<Boolean, List<Prefetch.Load>> loads =
+        prefetch.takeLoads().stream()
+            .collect(Collectors.partitioningBy(load -> ticket != null && load.isContent()));
+    loads.forEach(
+        (needsAdmission, part) ->
+            awaited.addAll(
+                startJobs(
+                    priority, longJobPriority, prefetch, part, needsAdmission ? ticket : null)));
+    return CompletableFuture.allOf(awaited.toArray(CompletableFuture<?>[]::new));
+  }
+
+  /** Returns the new and the running jobs that have {@code loads}. */
+  private List<CompletableFuture<Void>> startJobs(
+      EventLoop.Priority priority,
+      EventLoop.Priority longJobPriority,
+      Prefetch prefetch,
+      List<Prefetch.Load> loads,
+      LoadAdmission.@Nullable Ticket ticket) {
     List<CompletableFuture<Void>> awaited = new ArrayList<>();
     List<Prefetch.Load> batch = new ArrayList<>();
     long batchBytes = 0;
-    for (Prefetch.Load load : prefetch.takeLoads()) {
+    for (Prefetch.Load load : loads) {
       boolean isLong = load.byteCount() > MAX_JOB_BYTES;
-      LoadKey key = new LoadKey(load.key(), isLong ? longJobPriority : priority);
+      LoadKey key = new LoadKey(load.key(), isLong ? longJobPriority : priority, ticket != null);
       waiters.computeIfAbsent(key, _ -> new ArrayList<>(1)).add(prefetch);
       CompletableFuture<Void> running = runningLoads.get(key);
       if (running != null) {
         awaited.add(running);
       } else if (isLong) {
-        awaited.add(startJob(longJobPriority, List.of(load)));
+        awaited.add(startJob(longJobPriority, List.of(load), ticket));
       } else {
         batch.add(load);
         batchBytes += load.byteCount();
         if (batch.size() == MAX_JOB_LOADS || batchBytes > MAX_JOB_BYTES) {
-          awaited.add(startJob(priority, List.copyOf(batch)));
+          awaited.add(startJob(priority, List.copyOf(batch), ticket));
           batch.clear();
           batchBytes = 0;
         }
       }
     }
     if (!batch.isEmpty()) {
-      awaited.add(startJob(priority, batch));
+      awaited.add(startJob(priority, batch, ticket));
     }
-    return CompletableFuture.allOf(awaited.toArray(CompletableFuture<?>[]::new));
+    return awaited;
   }
 
   private <T> void repeatAttempt(
       EventLoop.Priority priority,
       Prefetch prefetch,
+      LoadAdmission.Ticket ticket,
       Function<Prefetch, @Nullable T> attempt,
       CompletableFuture<T> result) {
     // A long job must not occupy one of the few threads that short ones need.
     Futures.onComplete(
         loop,
-        runLoads(priority, EventLoop.Priority.MAINTENANCE, prefetch)
+        runLoads(priority, EventLoop.Priority.MAINTENANCE, prefetch, ticket)
             .thenApply(_ -> Optional.ofNullable(attempt.apply(prefetch))),
         value -> {
           if (prefetch.hasLoads()) {
-            repeatAttempt(priority, prefetch, attempt, result);
+            repeatAttempt(priority, prefetch, ticket, attempt, result);
           } else {
             result.complete(value.orElseThrow());
           }
@@ -130,10 +176,33 @@ public final class StateLoader {
         result::completeExceptionally);
   }
 
-  private CompletableFuture<Void> startJob(EventLoop.Priority priority, List<Prefetch.Load> loads) {
-    List<LoadKey> keys = loads.stream().map(load -> new LoadKey(load.key(), priority)).toList();
+  private CompletableFuture<Void> startJob(
+      EventLoop.Priority priority,
+      List<Prefetch.Load> loads,
+      LoadAdmission.@Nullable Ticket ticket) {
+    List<LoadKey> keys =
+        loads.stream().map(load -> new LoadKey(load.key(), priority, ticket != null)).toList();
     CompletableFuture<Void> completion = new CompletableFuture<>();
     keys.forEach(key -> runningLoads.put(key, completion));
+
+    if (ticket == null) {
+      runJob(priority, loads, keys, completion);
+    } else {
+      ticket.submitJob(
+          loads.stream().mapToLong(Prefetch.Load::byteCount).sum(),
+          () -> {
+            runJob(priority, loads, keys, completion);
+            return completion;
+          });
+    }
+    return completion;
+  }
+
+  private void runJob(
+      EventLoop.Priority priority,
+      List<Prefetch.Load> loads,
+      List<LoadKey> keys,
+      CompletableFuture<Void> completion) {
     CompletableFuture<List<Prefetch.Installation>> job =
         replica.getStateMachine().isInstalling()
             ? Failures.createUnavailable("the replica is installing a snapshot")
@@ -154,7 +223,6 @@ public final class StateLoader {
           keys.forEach(this::finishLoad);
           completion.completeExceptionally(failure);
         });
-    return completion;
   }
 
   private List<Prefetch> finishLoad(LoadKey key) {

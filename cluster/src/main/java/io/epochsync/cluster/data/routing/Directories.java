@@ -20,6 +20,7 @@ import io.epochsync.core.model.Hashes;
 import io.epochsync.core.model.TeamRef;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ErrorCode;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -58,6 +59,9 @@ public final class Directories {
               new CallAnswer(state.getDirectory().findResult(query.target, query.id)));
 
   private static final long RETRY_DELAY_MILLIS = 20;
+
+  /** An entry with 64 teams can have 8 KiB, and an answer must fit an RPC. */
+  private static final int MAX_QUERY_PATIENTS = 500;
 
   private final EventLoop loop;
   private final PartitionRouter router;
@@ -104,11 +108,17 @@ public final class Directories {
   public CompletableFuture<Map<String, PatientEntry>> readPatients(List<String> patients) {
     Map<Integer, List<String>> byPartition =
         patients.stream().collect(Collectors.groupingBy(this::getPartition));
+    List<List<String>> groups = new ArrayList<>();
+    for (List<String> group : byPartition.values()) {
+      for (int start = 0; start < group.size(); start += MAX_QUERY_PATIENTS) {
+        groups.add(group.subList(start, Math.min(group.size(), start + MAX_QUERY_PATIENTS)));
+      }
+    }
     return Futures.callAll(
-            byPartition.entrySet(),
+            groups,
             group ->
                 router.callLeader(
-                    group.getKey(), READ_PATIENTS, new PatientQuery(group.getValue())))
+                    getPartition(group.getFirst()), READ_PATIENTS, new PatientQuery(group)))
         .thenApply(
             answers -> {
               Map<String, PatientEntry> entries = new HashMap<>();

@@ -45,7 +45,8 @@ public final class PartitionRouter {
   private enum Status {
     OK,
     NOT_LEADER,
-    OVERLOADED
+    OVERLOADED,
+    TOO_LARGE
   }
 
   public PartitionRouter(
@@ -91,7 +92,9 @@ public final class PartitionRouter {
                     }
                     ByteWriter writer = new ByteWriter(64).writeEnum(Status.OK);
                     call.responseCodec().write(response, writer);
-                    return writer.toByteArray();
+                    return writer.size() > PeerRpc.MAX_RPC_BYTES
+                        ? encodeRefusal(createOversizeError(writer))
+                        : writer.toByteArray();
                   });
         });
   }
@@ -157,11 +160,14 @@ public final class PartitionRouter {
   }
 
   /**
-   * Returns the response for an overload, which the caller does not retry. Throws for any other
-   * error.
+   * Returns the response for an overload or an excessive size, which the caller does not retry.
+   * Throws for any other error.
    */
   private static byte[] encodeRefusal(ApiException error) {
     String detail = String.valueOf(error.getMessage());
+    if (error.getCode() == ErrorCode.TOO_LARGE) {
+      return new ByteWriter().writeEnum(Status.TOO_LARGE).writeString(detail).toByteArray();
+    }
     if (error.getCode() != ErrorCode.OVERLOADED) {
       throw new UnavailableException(detail);
     }
@@ -170,6 +176,15 @@ public final class PartitionRouter {
         .writeString(detail)
         .writeVarint(error.getRetryAfterSeconds())
         .toByteArray();
+  }
+
+  private static ApiException createOversizeError(ByteWriter message) {
+    return new ApiException(
+        ErrorCode.TOO_LARGE,
+        "the request needs a message of "
+            + message.size()
+            + " bytes between nodes, and the limit is "
+            + PeerRpc.MAX_RPC_BYTES);
   }
 
   public @Nullable PartitionReplica findLocalLeader(int partition) {
@@ -228,6 +243,11 @@ public final class PartitionRouter {
     private void sendTo(int node, Q request) {
       ByteWriter writer = new ByteWriter(256).writeVarint(partition);
       call.requestCodec().write(request, writer);
+      if (writer.size() > PeerRpc.MAX_RPC_BYTES) {
+        result.completeExceptionally(createOversizeError(writer));
+        return;
+      }
+
       long timeoutMillis = FIRST_ATTEMPT_TIMEOUT_MILLIS + loop.getMonotonicMillis() - startMillis;
       Futures.onComplete(
           loop,
@@ -244,6 +264,8 @@ public final class PartitionRouter {
       if (status == Status.OK) {
         hints.recordResponse(partition, node, node);
         result.complete(call.responseCodec().read(reader));
+      } else if (status == Status.TOO_LARGE) {
+        retryUnknownOutcome(new ApiException(ErrorCode.TOO_LARGE, reader.readString()));
       } else if (status == Status.OVERLOADED) {
         retryUnknownOutcome(
             ApiException.createOverload(reader.readString(), 1_000 * reader.readVarint()));

@@ -1,6 +1,7 @@
 package io.epochsync.cluster.data.sync;
 
 import io.epochsync.cluster.RpcTypes;
+import io.epochsync.cluster.api.ApiCalls;
 import io.epochsync.cluster.api.Caller;
 import io.epochsync.cluster.api.SyncService.WriteQuery;
 import io.epochsync.cluster.data.DataPlaneConfig;
@@ -143,7 +144,12 @@ public final class StatusJob {
                 new Query(home, patient, queried, Math.max(1, MAX_UNNAMED_RECORDS / writes.size())),
             answer -> !answer.statuses.isEmpty())
         .thenApply(Answer::statuses)
-        .exceptionally(_ -> List.of())
+        .exceptionally(
+            failure -> {
+              // The conversion logs an unexpected failure.
+              var _ = ApiCalls.toApiException(failure);
+              return List.of();
+            })
         .thenAccept(
             found -> {
               for (int index = 0; index < found.size(); index++) {
@@ -165,12 +171,13 @@ public final class StatusJob {
       return CompletableFuture.completedFuture(MOVING);
     }
     ContentSnapshot snapshot = copy.createSnapshot();
+    long loadBytes = copy.estimateLoadBytes();
     Function<PatientImage, Answer> reader = createReader(copy, query);
     return awaitMirrors(replica, copy)
         .thenCompose(
             _ ->
-                replica.store.runJob(
-                    EventLoop.Priority.READ,
+                replica.loader.readContent(
+                    loadBytes,
                     store ->
                         Optional.ofNullable(
                                 snapshot.readImage(

@@ -6,6 +6,7 @@ import io.epochsync.cluster.api.AdminService;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -46,6 +47,43 @@ final class MergedListingTest {
             listing.mergeParts(
                 List.of(complete, unfinished), Integer::compare, _ -> 0, String::valueOf))
         .isEqualTo(new AdminService.Listing<>(List.of(), "50"));
+  }
+
+  @Test
+  void onlyThePartThatEndsThePageHasTheRecordsOfALargeItem() {
+    record Item(int position, int recordCount) {}
+    MergedListing listing = new MergedListing(1_000, PARTITION_COUNT);
+    Comparator<Item> order = Comparator.comparingInt(Item::position);
+
+    List<MergedListing.Prefix<Item>> answers =
+        listing
+            .<MergedListing.Prefix<Item>, Item>readAnswers(
+                (partition, limit) ->
+                    CompletableFuture.completedFuture(
+                        MergedListing.takePrefix(
+                            List.of(new Item(partition, 1), new Item(100 - partition, 10_000))
+                                .iterator(),
+                            limit,
+                            Item::recordCount,
+                            item -> new Item(item.position(), 0))),
+                prefix -> prefix,
+                order)
+            .join();
+    var page =
+        listing.mergeParts(
+            answers.stream().map(MergedListing.Prefix::toPart).toList(),
+            order,
+            Item::recordCount,
+            item -> String.valueOf(item.position()));
+
+    assertThat(
+            answers.stream()
+                .flatMap(prefix -> prefix.items().stream())
+                .mapToInt(Item::recordCount)
+                .sum())
+        .isEqualTo(10_000 + PARTITION_COUNT);
+    assertThat(page.items()).hasSize(PARTITION_COUNT + 1).endsWith(new Item(93, 10_000));
+    assertThat(page.next()).isEqualTo("93");
   }
 
   /** Consecutive runs of {@code runLength} items lie in the same partition. */
