@@ -8,7 +8,7 @@ The check of whole records without an operation kept a finding for each unseen f
 
 ## Fix
 
-Each such record is checked alone. A push stops at the first conflict, and a review merges a record's findings at once when they exceed the limit. A write that deletes or updates each of those records still has all its findings at once, which was not tested.
+Each such record is checked alone. A push stops at the first conflict, and a review merges a record's findings at once when they exceed the limit. A write that deletes or updates each of those records had [the same bug](bug-deletes-of-wide-records-exhaust-heap.md).
 
 The console also printed "undefined" for an overwrite that names only its record. It now prints "fields", which has no test.
 
