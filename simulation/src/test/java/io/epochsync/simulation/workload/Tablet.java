@@ -51,10 +51,15 @@ public final class Tablet implements SyncListener {
   private final Set<String> seenTeams = new TreeSet<>();
   private final Set<String> deliveredPatients = new TreeSet<>();
   private final List<Event> notices = new ArrayList<>();
+
+  /** By patient, the time in microseconds of its last removal while the client was following. */
+  private final Map<String, Long> followedRemovalTimes = new LinkedHashMap<>();
+
   private final double holdProbability;
   private SyncClient client;
   private long clockErrorMillis;
   private boolean isLinkFaulty;
+  private boolean isFollowing;
 
   public Tablet(SimulatedCluster cluster, Author author, int maxPageBytes) {
     this.cluster = cluster;
@@ -100,6 +105,15 @@ public final class Tablet implements SyncListener {
     return taken;
   }
 
+  void setFollowing(boolean isFollowing) {
+    this.isFollowing = isFollowing;
+    if (isFollowing) {
+      client.startFollowing();
+    } else {
+      client.stopFollowing();
+    }
+  }
+
   void setLinkFaulty(boolean isLinkFaulty) {
     this.isLinkFaulty = isLinkFaulty;
   }
@@ -110,6 +124,7 @@ public final class Tablet implements SyncListener {
    */
   void restartClient() {
     client.close();
+    isFollowing = false;
     formsByPatient.clear();
     clockErrorMillis =
         choices.drawBoolean(0.5)
@@ -195,6 +210,9 @@ public final class Tablet implements SyncListener {
   @Override
   public void onNotice(String team, Event notice) {
     notices.add(notice);
+    if (isFollowing && notice instanceof Event.RemovePatient removal) {
+      followedRemovalTimes.put(removal.patient(), cluster.getScheduler().getTimeMicros());
+    }
   }
 
   @Override
@@ -276,6 +294,10 @@ public final class Tablet implements SyncListener {
 
   private void checkPatient(String patient, long startTime, boolean mayHideTeams) {
     long version = readVersion(patient);
+    // A stream can remove the newest copy between the end of the sync and this call, which are at
+    // one instant. The patient is then hidden until its other copy reaches that version.
+    boolean mayAwaitOtherCopy =
+        followedRemovalTimes.getOrDefault(patient, -1L) == cluster.getScheduler().getTimeMicros();
     checkers
         .violations()
         .require(
@@ -290,7 +312,7 @@ public final class Tablet implements SyncListener {
         .violations()
         .require(
             !checkers.access().hasCertainAccess(author, patient, startTime)
-                || (mayHideTeams && version < 0)
+                || ((mayHideTeams || mayAwaitOtherCopy) && version < 0)
                 || version >= checkers.writes().getVersionAcknowledgedBefore(patient, startTime),
             "I3: a tablet lacks an acknowledged write or patient after a sync",
             author,

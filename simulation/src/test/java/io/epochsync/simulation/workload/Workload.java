@@ -143,7 +143,7 @@ public final class Workload {
     isRunning = true;
     administrator.setLateAttemptProbability(0.3);
     for (Tablet tablet : tablets) {
-      tablet.getClient().startFollowing();
+      tablet.setFollowing(true);
       tablet.setLinkFaulty(true);
     }
     runAction();
@@ -154,7 +154,7 @@ public final class Workload {
     isRunning = false;
     for (Tablet tablet : tablets) {
       tablet.setLinkFaulty(false);
-      tablet.getClient().stopFollowing();
+      tablet.setFollowing(false);
     }
   }
 
@@ -209,8 +209,8 @@ public final class Workload {
     Tablet tablet = choices.selectElement(tablets);
     switch (choices.random().nextInt(8)) {
       case 0 -> tablet.restartClient();
-      case 1 -> tablet.getClient().stopFollowing();
-      case 2, 3 -> tablet.getClient().startFollowing();
+      case 1 -> tablet.setFollowing(false);
+      case 2, 3 -> tablet.setFollowing(true);
       default -> tablet.syncAndCheck();
     }
   }
