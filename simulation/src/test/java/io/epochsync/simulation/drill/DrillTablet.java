@@ -13,7 +13,6 @@ import io.epochsync.protocol.MutationResult;
 import io.epochsync.simulation.workload.NoteWriter;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongSupplier;
@@ -29,7 +28,7 @@ final class DrillTablet implements SyncListener {
   private final MemoryStorage storage = new MemoryStorage();
   private final LongSupplier wallClock;
   private final Map<String, Long> acknowledgementTimes = new HashMap<>();
-  private final Map<String, List<String>> teamsByPatient = new HashMap<>();
+  private final Set<String> visiblePatients = new HashSet<>();
   private final Set<String> removedPatients = new HashSet<>();
 
   DrillTablet(Author author, NoteWriter notes, LongSupplier wallClock) {
@@ -57,14 +56,14 @@ final class DrillTablet implements SyncListener {
     return acknowledgementTimes.getOrDefault(note.key(), Long.MAX_VALUE) < timeMillis;
   }
 
-  /** A removal in one team can erase a patient's writes before another team delivers it again. */
+  /** Only the loss of a patient in all of the tablet's teams may erase its writes. */
   void recordAccess(Operator operator) {
     for (String patient : operator.listPatients()) {
-      List<String> teams = operator.listVisibleTeams(author, patient);
-      if (!teams.containsAll(teamsByPatient.getOrDefault(patient, List.of()))) {
+      if (operator.maySee(author, patient)) {
+        visiblePatients.add(patient);
+      } else if (visiblePatients.contains(patient)) {
         removedPatients.add(patient);
       }
-      teamsByPatient.put(patient, teams);
     }
   }
 
