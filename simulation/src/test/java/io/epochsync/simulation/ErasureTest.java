@@ -4,12 +4,18 @@ import static io.epochsync.core.testing.MarkerScanner.createMarkedField;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochsync.cluster.ClusterNode;
+import io.epochsync.cluster.RpcTypes;
 import io.epochsync.cluster.api.AdminCall;
 import io.epochsync.cluster.api.AdminService;
+import io.epochsync.cluster.data.erasure.TestReports;
+import io.epochsync.cluster.data.replica.PartitionReplica;
+import io.epochsync.consensus.ReplicatedStateMachine.SnapshotSource;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.simulated.Scheduler;
 import io.epochsync.core.directory.Purge;
 import io.epochsync.core.patient.HeldWrite;
+import io.epochsync.core.testing.MarkerScanner;
+import io.epochsync.protocol.ByteWriter;
 import io.epochsync.protocol.Mutation;
 import io.epochsync.protocol.Operation;
 import io.epochsync.protocol.Operations;
@@ -17,9 +23,15 @@ import io.epochsync.simulation.cluster.ClusterShape;
 import io.epochsync.simulation.cluster.SimulatedCluster;
 import io.epochsync.simulation.cluster.SimulatedNode;
 import io.epochsync.simulation.workload.Administrator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -202,6 +214,68 @@ final class ErasureTest {
   }
 
   @Test
+  void reportCountsOnlyIfTheNextPollFindsItsGeneration() {
+    Fixture fixture = new Fixture(FOUR_NODES);
+    AtomicLong generation = new AtomicLong();
+    AtomicBoolean receivesOldData = new AtomicBoolean(true);
+    fixture
+        .cluster
+        .getNodes()
+        .getLast()
+        .restartWithResponseEditor(
+            RpcTypes.POLL_SWEEP,
+            report ->
+                TestReports.replaceGeneration(
+                    report, generation.addAndGet(receivesOldData.get() ? 1 : 0)));
+    String purge = fixture.createAndPurgePatient();
+
+    fixture.callAdminService(service -> service.startErasureSweep(AdminCall.of("admin")));
+    fixture.scheduler.runFor(60_000);
+    AdminService.PurgeStatus status = fixture.readStatus(purge);
+    assertThat(status.pendingReplicas()).as("nodes that have not reported").isEmpty();
+    assertThat(status.purge().stage()).isEqualTo(Purge.Stage.SWEEPING);
+
+    receivesOldData.set(false);
+    fixture.awaitErasure(purge, SWEEP_TIMEOUT_MILLIS);
+  }
+
+  @Test
+  void snapshotFromBeforeAPurgeSendsNoDataAfterTheSweep() {
+    Fixture fixture = new Fixture(FOUR_NODES);
+    fixture.importMarkedPatient("p");
+    Map<PartitionReplica, SnapshotSource> snapshots = new LinkedHashMap<>();
+    for (PartitionReplica replica : fixture.listReplicas()) {
+      Supplier<SnapshotSource> open =
+          () -> fixture.callOnLoop(replica, replica.getStateMachine()::openSnapshot);
+      if (!fixture.scanSnapshot(replica, open.get()).isEmpty()) {
+        snapshots.put(replica, open.get());
+      }
+    }
+    assertThat(snapshots).as("snapshots with the patient's data").isNotEmpty();
+
+    fixture.erasePatient("p");
+
+    snapshots.forEach(
+        (replica, snapshot) -> assertThat(fixture.scanSnapshot(replica, snapshot)).isEmpty());
+  }
+
+  @Test
+  void sweepErasesAnImportFromTheStoreOfItsDirectory() {
+    Fixture fixture = new Fixture(FOUR_NODES);
+    // Most of these patients have their directory in another partition than their team.
+    for (String patient : List.of("p1", "p2", "p3", "p4")) {
+      fixture.importMarkedPatient(patient);
+      fixture
+          .listReplicas()
+          .forEach(replica -> fixture.callOnLoop(replica, replica.getStateMachine()::makeDurable));
+
+      fixture.erasePatient(patient);
+
+      assertThat(fixture.findMarkers()).isEmpty();
+    }
+  }
+
+  @Test
   void purgedDiscardedWriteIsErasedAlsoAfterAHandoffAndARepeat() {
     Fixture fixture = new Fixture(FOUR_NODES);
     Mutation write =
@@ -276,6 +350,43 @@ final class ErasureTest {
               List.of(Mutation.of(patient, patient, records))));
       awaitResult(administrator.assignPatient(patient, List.of("east", "south")));
       assertThat(findMarkers()).contains("chart");
+      return purgePatient(patient);
+    }
+
+    void importMarkedPatient(String patient) {
+      Operations records = Operations.of(Operation.create("chart", createMarkedField("chart")));
+      awaitResult(administrator.importPatient(patient, List.of("north"), records));
+    }
+
+    void erasePatient(String patient) {
+      String purge = purgePatient(patient);
+      callAdminService(service -> service.startErasureSweep(AdminCall.of("admin")));
+      awaitErasure(purge, SWEEP_TIMEOUT_MILLIS);
+    }
+
+    List<PartitionReplica> listReplicas() {
+      return cluster.getNodes().stream()
+          .flatMap(node -> node.listPartitionReplicas().stream())
+          .toList();
+    }
+
+    /** Returns the markers in the chunks that {@code snapshot} gives before it ends or fails. */
+    Set<String> scanSnapshot(PartitionReplica replica, SnapshotSource snapshot) {
+      ByteWriter content = new ByteWriter();
+      byte[] chunk;
+      do {
+        chunk = callOnLoop(replica, () -> snapshot.readChunk().exceptionally(_ -> new byte[0]));
+        content.writeRaw(chunk);
+      } while (chunk.length > 0);
+      return MarkerScanner.findMarkers(content.toByteArray());
+    }
+
+    <T> T callOnLoop(PartitionReplica replica, Supplier<CompletableFuture<T>> call) {
+      return awaitResult(
+          CompletableFuture.supplyAsync(call, replica.loop::execute).thenCompose(result -> result));
+    }
+
+    private String purgePatient(String patient) {
       return callAdminService(
           service ->
               service

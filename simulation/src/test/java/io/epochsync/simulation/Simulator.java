@@ -7,8 +7,10 @@ import io.epochsync.cluster.api.AdminCall;
 import io.epochsync.cluster.api.ClusterStatus;
 import io.epochsync.cluster.api.HeldWriteService;
 import io.epochsync.cluster.api.SyncService;
+import io.epochsync.cluster.data.replica.PartitionReplica;
 import io.epochsync.consensus.simulated.Scheduler;
 import io.epochsync.core.model.Author;
+import io.epochsync.core.partition.Partition;
 import io.epochsync.protocol.Limits;
 import io.epochsync.protocol.Mutation;
 import io.epochsync.simulation.check.Checkers;
@@ -128,11 +130,13 @@ final class Simulator {
     syncTablets();
     workload.getTablets().forEach(Tablet::checkConvergence);
     checkHeldWrites();
+    compareReplicas();
     if (backup != null) {
       long time = scheduler.getTimeMicros();
       waitUntil("the backup is current", () -> backup.isCurrentAt(time));
       backup.checkRestores();
     }
+    workload.getErasureAuditor().auditAllPurgesAgain();
     erasePurges();
     workload.getErasureAuditor().checkLiveValuesAreFound();
     workload.getTeams().forEach(team -> readEveryReplica(team, Limits.DEFAULT_PAGE_BYTES));
@@ -196,6 +200,27 @@ final class Simulator {
           erasure.pollPurges();
           return !erasure.hasPendingPurges();
         });
+  }
+
+  private void compareReplicas() {
+    for (SimulatedNode node : cluster.getNodes()) {
+      for (PartitionReplica replica : node.listPartitionReplicas()) {
+        Function<Partition, Boolean> comparison =
+            state -> {
+              checkers.log().checkState(node.getId(), replica.partition, state);
+              return true;
+            };
+        awaitResult(
+            "a replica is read",
+            CompletableFuture.supplyAsync(replica::isServing, replica.loop::execute)
+                .thenComposeAsync(
+                    isServing ->
+                        isServing
+                            ? replica.loader.runQuery(comparison)
+                            : CompletableFuture.completedFuture(false),
+                    replica.loop::execute));
+      }
+    }
   }
 
   private void checkHeldWrites() {

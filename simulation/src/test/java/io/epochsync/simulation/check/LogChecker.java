@@ -9,7 +9,9 @@ import io.epochsync.core.command.ReviewStep;
 import io.epochsync.core.command.WriteOutcome;
 import io.epochsync.core.cursor.Cursor;
 import io.epochsync.core.message.HandoffKey;
+import io.epochsync.core.partition.Partition;
 import io.epochsync.core.patient.ContentChunk;
+import io.epochsync.core.patient.ContentRows;
 import io.epochsync.core.patient.EncodedChange;
 import io.epochsync.core.testing.MarkerScanner;
 import io.epochsync.protocol.ByteWriter;
@@ -25,6 +27,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 
 /**
  * Checks that every replica, also after any restart, applies the same entry at each log index (I3,
@@ -43,6 +46,7 @@ public final class LogChecker {
   private final Statistics statistics;
   private final Map<Position, AppliedEntry> entries = new HashMap<>();
   private final Map<Position, Long> digests = new HashMap<>();
+  private final Map<Position, List<?>> states = new HashMap<>();
   private final Map<Export, Map<Integer, ContentChunk>> splitExports = new HashMap<>();
 
   LogChecker(Checkers checkers) {
@@ -94,14 +98,41 @@ public final class LogChecker {
     }
   }
 
-  /** Returns the markers in handoffs of several chunks, which a scan of single pieces can miss. */
-  public Set<String> findSplitMarkers() {
+  /** Compares what the digest omits: the directory, the held totals and the export's offset. */
+  public void checkState(int node, int partition, Partition state) {
+    List<?> content =
+        List.of(
+            state.getDirectory().streamPatientsAfter("").toList(),
+            state.getDirectory().streamUsersAfter("").toList(),
+            List.copyOf(state.getDirectory().getPurgeLedger().getUnerasedPurges()),
+            state.getHeldListing().streamEntriesFrom(null, "").toList(),
+            state.getExportLog().getHead());
+    Position position = new Position(partition, state.getAppliedIndex());
+    List<?> first = states.putIfAbsent(position, content);
+    if (first != null) {
+      statistics.countEvent("compared states");
+      violations.require(
+          first.equals(content),
+          "I1: replicas have different states",
+          position,
+          node,
+          first,
+          content);
+    }
+  }
+
+  /**
+   * Returns the markers in handoffs of several chunks that can be joined from the pieces for which
+   * {@code isStored} is true. A scan of single pieces misses those at a chunk's boundary.
+   */
+  public Set<String> findSplitMarkers(Predicate<byte[]> isStored) {
     Set<String> markers = new TreeSet<>();
     for (Map<Integer, ContentChunk> chunks : splitExports.values()) {
       ByteWriter rows = new ByteWriter();
-      chunks
-          .values()
-          .forEach(chunk -> chunk.pieces().forEach(piece -> rows.writeRaw(piece.value())));
+      chunks.values().stream()
+          .flatMap(chunk -> chunk.pieces().stream())
+          .map(ContentRows.Piece::value)
+          .forEach(value -> rows.writeRaw(isStored.test(value) ? value : new byte[1]));
       markers.addAll(MarkerScanner.findMarkers(rows.toByteArray()));
     }
     return markers;

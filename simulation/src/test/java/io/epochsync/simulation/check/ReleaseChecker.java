@@ -132,6 +132,7 @@ final class ReleaseChecker {
 
   private void checkApplication(WriteTrace write) {
     require(write.isHeld(), "I4: a release applies a write that it must not");
+    require(!write.isRejected, "I6: a write is released after its rejection");
     require(
         !write.refusedCallIds.contains(release.callId()),
         "I14: a release applies after its refusal");

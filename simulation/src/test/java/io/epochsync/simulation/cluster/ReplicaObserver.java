@@ -2,6 +2,8 @@ package io.epochsync.simulation.cluster;
 
 import io.epochsync.cluster.DataPlane;
 import io.epochsync.cluster.data.replica.PartitionReplica;
+import io.epochsync.consensus.PeerRpc;
+import io.epochsync.consensus.RaftHost;
 import io.epochsync.consensus.RaftReplica;
 import io.epochsync.consensus.ReplicatedStateMachine;
 import io.epochsync.core.store.Store;
@@ -18,12 +20,14 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 
 /** Observes the partition replicas of one process through proxies that change no behavior. */
 final class ReplicaObserver {
   private final int node;
   private final Checkers checkers;
   private final Map<Integer, RaftReplica> replicas = new TreeMap<>();
+  private final Map<Integer, PartitionReplica> partitionReplicas = new TreeMap<>();
   private final Map<Integer, Long> configurationTimes = new HashMap<>();
   private final Set<Integer> postponingPartitions = new HashSet<>();
   private final Consumer<LeaderEvent> leaderListener;
@@ -42,6 +46,33 @@ final class ReplicaObserver {
   /** Returns the latest replica of each partition. Some may have stopped. */
   Map<Integer, RaftReplica> getReplicas() {
     return replicas;
+  }
+
+  List<PartitionReplica> listPartitionReplicas() {
+    return List.copyOf(partitionReplicas.values());
+  }
+
+  /** Returns {@code host} with handlers whose responses pass the editor of their request type. */
+  static RaftHost editResponses(RaftHost host, Map<Integer, UnaryOperator<byte[]>> editors) {
+    PeerRpc rpc =
+        createProxy(
+            PeerRpc.class,
+            host.getRpc(),
+            (methodName, arguments) -> {
+              if (methodName.equals("registerHandler") && editors.containsKey(arguments[0])) {
+                UnaryOperator<byte[]> editor = editors.get(arguments[0]);
+                PeerRpc.Handler handler = (PeerRpc.Handler) arguments[1];
+                arguments[1] =
+                    (PeerRpc.Handler)
+                        (source, request) ->
+                            handler.handleRequest(source, request).thenApply(editor);
+              }
+            },
+            (_, _, result) -> result);
+    return createProxy(
+        RaftHost.class,
+        host,
+        (methodName, _, result) -> methodName.equals("getRpc") ? rpc : result);
   }
 
   /** Reports the membership changes that leaders have appended since the previous call. */
@@ -98,6 +129,7 @@ final class ReplicaObserver {
         (methodName, arguments, result) -> {
           if (methodName.equals("start")) {
             replicas.put(partition, (RaftReplica) arguments[0]);
+            partitionReplicas.put(partition, (PartitionReplica) replica);
           }
           return methodName.equals("getStateMachine") ? stateMachine : result;
         });

@@ -10,6 +10,7 @@ import io.epochsync.cluster.data.DataPlaneConfig;
 import io.epochsync.cluster.data.DataPlanes;
 import io.epochsync.cluster.data.DiskSpace;
 import io.epochsync.cluster.data.Shortage;
+import io.epochsync.cluster.data.replica.PartitionReplica;
 import io.epochsync.consensus.RaftReplica;
 import io.epochsync.consensus.ReplicaStatus;
 import io.epochsync.consensus.simulated.Scheduler;
@@ -19,12 +20,15 @@ import io.epochsync.consensus.simulated.SimulatedMachine;
 import io.epochsync.core.store.InMemoryStoreProvider;
 import io.epochsync.core.testing.MarkerScanner;
 import io.epochsync.simulation.check.Checkers;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 
 /** A machine that runs the production {@link ClusterNode} on simulated threads, disks and links. */
 public final class SimulatedNode {
@@ -49,7 +53,9 @@ public final class SimulatedNode {
   private int pauseCount;
   private long skippedMillis;
   private long clockErrorMillis;
-  private boolean isExemptFromErasure;
+  private int oldDiskCount;
+  private boolean wasRemovalRequested;
+  private final Map<Integer, UnaryOperator<byte[]>> responseEditors = new HashMap<>();
   private Shortage shortage;
   private DiskSpace diskSpace;
 
@@ -98,7 +104,12 @@ public final class SimulatedNode {
                 () -> 0),
             process == null,
             (host, view) -> {
-              DataPlane dataPlane = dataPlanes.createDataPlane(host, view);
+              DataPlane dataPlane =
+                  dataPlanes.createDataPlane(
+                      responseEditors.isEmpty()
+                          ? host
+                          : ReplicaObserver.editResponses(host, responseEditors),
+                      view);
               return checkers.isEnabled() ? observer.observeDataPlane(dataPlane) : dataPlane;
             });
   }
@@ -148,7 +159,7 @@ public final class SimulatedNode {
     killProcess();
     machine.getDisk().restoreFrom(backup.disk);
     stores = backup.stores.copy();
-    isExemptFromErasure = true;
+    oldDiskCount++;
   }
 
   /** Kills the process and empties its disks. */
@@ -158,15 +169,29 @@ public final class SimulatedNode {
     stores.wipe();
   }
 
-  /**
-   * Returns whether the disk is an old copy or that of a removed node, which sweeps do not cover.
-   */
-  public boolean isExemptFromErasure() {
-    return isExemptFromErasure;
+  /** Returns how often {@link #restoreBackup} has replaced the disks. */
+  public int getOldDiskCount() {
+    return oldDiskCount;
+  }
+
+  public boolean wasRemovalRequested() {
+    return wasRemovalRequested;
   }
 
   public void recordRemoval() {
-    isExemptFromErasure = true;
+    wasRemovalRequested = true;
+  }
+
+  /** Restarts the process, whose responses to peer requests of {@code type} pass {@code editor}. */
+  public void restartWithResponseEditor(int type, UnaryOperator<byte[]> editor) {
+    responseEditors.put(type, editor);
+    killProcess();
+    startProcess();
+  }
+
+  /** Returns the latest replica of each partition in the latest process. Some may have stopped. */
+  public List<PartitionReplica> listPartitionReplicas() {
+    return observer.listPartitionReplicas();
   }
 
   /** Returns the markers in the stores, those in rows that are deleted but not erased included. */
@@ -176,11 +201,17 @@ public final class SimulatedNode {
 
   /** Returns the markers in the write-ahead log. */
   public Set<String> scanLog() {
-    return MarkerScanner.findMarkers(
-        visitor ->
-            machine.getDisk().listFiles().stream()
-                .map(machine.getDisk()::readFile)
-                .forEach(visitor));
+    return MarkerScanner.findMarkers(this::visitLog);
+  }
+
+  /** Passes each value in the stores and each file of the log to {@code visitor}. */
+  public void visitDisks(Consumer<byte[]> visitor) {
+    stores.scanDisk(visitor);
+    visitLog(visitor);
+  }
+
+  private void visitLog(Consumer<byte[]> visitor) {
+    machine.getDisk().listFiles().stream().map(machine.getDisk()::readFile).forEach(visitor);
   }
 
   public int getId() {

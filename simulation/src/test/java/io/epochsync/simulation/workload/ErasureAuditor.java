@@ -7,8 +7,13 @@ import io.epochsync.simulation.check.Checkers;
 import io.epochsync.simulation.cluster.SimulatedCluster;
 import io.epochsync.simulation.cluster.SimulatedNode;
 import java.nio.charset.StandardCharsets;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 
 /** Checks that no disk holds the data of a purge that is reported as erased (I11). */
 public final class ErasureAuditor {
@@ -16,6 +21,11 @@ public final class ErasureAuditor {
   private final Checkers checkers;
   private final Choices choices;
   private final Set<String> pendingPurges = new TreeSet<>();
+
+  /** By purge, each node's {@link SimulatedNode#getOldDiskCount} when the purge was fenced. */
+  private final Map<String, List<Integer>> oldDiskCounts = new TreeMap<>();
+
+  private boolean areFaultsOver;
 
   ErasureAuditor(SimulatedCluster cluster, Choices choices) {
     this.cluster = cluster;
@@ -33,8 +43,18 @@ public final class ErasureAuditor {
         process -> process.getAdminService().startErasureSweep(AdminCall.of("admin")));
   }
 
+  /**
+   * Makes every purge pending again, and ends the exemptions. Every node must be running, and must
+   * be a member of the cluster.
+   */
+  public void auditAllPurgesAgain() {
+    areFaultsOver = true;
+    pendingPurges.addAll(oldDiskCounts.keySet());
+  }
+
   /** Asks for the status of each pending purge, and scans the disks for those that are erased. */
   public void pollPurges() {
+    boolean permitsExemptions = !areFaultsOver;
     for (String id : pendingPurges) {
       cluster.handleResult(
           cluster.callNode(
@@ -42,7 +62,7 @@ public final class ErasureAuditor {
               process -> process.getAdminService().getPurge(id)),
           status -> {
             if (status.purge().stage() == Purge.Stage.ERASED && pendingPurges.remove(id)) {
-              scanDisks(status.purge());
+              scanDisks(status.purge(), node -> permitsExemptions && isExempt(node, id));
             }
           },
           _ -> {});
@@ -65,7 +85,11 @@ public final class ErasureAuditor {
       missingMarkers.removeAll(node.scanStores());
       missingMarkers.removeAll(node.scanLog());
     }
-    missingMarkers.removeAll(checkers.log().findSplitMarkers());
+    for (SimulatedNode node : cluster.getNodes()) {
+      if (!missingMarkers.isEmpty() && missingMarkers.removeAll(findSplitMarkers(node))) {
+        checkers.statistics().countEvent("scans that found live values only in chunks");
+      }
+    }
     checkers
         .violations()
         .require(missingMarkers.isEmpty(), "live values are on no disk", missingMarkers);
@@ -73,9 +97,29 @@ public final class ErasureAuditor {
 
   void addPurge(String id) {
     pendingPurges.add(id);
+    oldDiskCounts.putIfAbsent(
+        id, cluster.getNodes().stream().map(SimulatedNode::getOldDiskCount).toList());
   }
 
-  private void scanDisks(Purge purge) {
+  /**
+   * Returns whether the cluster can be unaware of the data on {@code node}: it may have been
+   * removed, or it has got an old disk after the purge, and may have been unreachable since.
+   */
+  private boolean isExempt(SimulatedNode node, String purge) {
+    return node.wasRemovalRequested()
+        || node.getOldDiskCount() > oldDiskCounts.get(purge).get(node.getId());
+  }
+
+  private Set<String> findSplitMarkers(SimulatedNode node) {
+    StringBuilder content = new StringBuilder();
+    node.visitDisks(bytes -> content.append(new String(bytes, StandardCharsets.ISO_8859_1)));
+    String text = content.toString();
+    return checkers
+        .log()
+        .findSplitMarkers(piece -> text.contains(new String(piece, StandardCharsets.ISO_8859_1)));
+  }
+
+  private void scanDisks(Purge purge, Predicate<SimulatedNode> isExempt) {
     checkers.statistics().countEvent("erased purges");
     Set<String> purgedValues = new TreeSet<>();
     checkers.writes().listOperations(purge.patient()).stream()
@@ -87,11 +131,21 @@ public final class ErasureAuditor {
                     .set()
                     .forEach(
                         field -> purgedValues.addAll(MarkerScanner.findMarkers(field.json()))));
+    boolean wasHandedOffInChunks =
+        !Collections.disjoint(purgedValues, checkers.log().findSplitMarkers(_ -> true));
     for (SimulatedNode node : cluster.getNodes()) {
-      if (!node.isExemptFromErasure()) {
+      if (!isExempt.test(node)) {
         requireErased(
             "I11: a store holds erased data", node.scanStores(), purgedValues, node, purge);
         requireErased("I11: a log holds erased data", node.scanLog(), purgedValues, node, purge);
+        if (wasHandedOffInChunks) {
+          requireErased(
+              "I11: a disk holds erased data in chunks",
+              findSplitMarkers(node),
+              purgedValues,
+              node,
+              purge);
+        }
       }
     }
   }
