@@ -24,6 +24,12 @@ export function restoreIndexedDb(name, { version, tables }) {
 /** Returns what a client reads from `store`, and what its first sync sends. */
 export async function inspectStore(store) {
   const requests = { teams: [], pull: [], push: [], status: [] };
+  const appliedKeys = new Set();
+  const applyMutation = (key) => {
+    const duplicate = appliedKeys.has(key);
+    appliedKeys.add(key);
+    return { key, status: 'applied', version: 6, duplicate };
+  };
   let resolvePush;
   const firstPush = new Promise((resolve) => (resolvePush = resolve));
   const client = await SyncClient.open({
@@ -47,7 +53,7 @@ export async function inspectStore(store) {
       }
       const results =
         name === 'push'
-          ? body.mutations.map(({ key }) => ({ key, status: 'applied', version: 6 }))
+          ? body.mutations.map(({ key }) => applyMutation(key))
           : body?.writes.map(({ key }) => ({ key, status: 'held', reason: 'conflict' }));
       return Response.json({ teams: [], results });
     }),
