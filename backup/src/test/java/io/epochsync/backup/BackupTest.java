@@ -32,6 +32,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -434,6 +435,32 @@ final class BackupTest {
     assertThat(source.readManifest().restores())
         .extracting(ClusterManifest.Restore::name)
         .containsExactly("first", "detected-by-" + id);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void namesTheCompleteBackupBesideAnIncompleteOneWithLostChanges(boolean isDeclared)
+      throws Exception {
+    runOnce(DAY);
+    Runnable restoreDisks = source.copyDisks();
+    source.writeRecord("p1", "visit");
+    blockStream(NORTH.partition());
+    interruptRunAfter(
+        createRunner(archive, DAY, false),
+        () -> () -> archive.listIds().size() == 2 && readNewestState() != null);
+    List<String> ids = archive.listIds();
+    source.interceptor = _ -> {};
+    restoreDisks.run();
+    if (isDeclared) {
+      source.declareRestore("drill");
+    }
+    List<String> messages = new CopyOnWriteArrayList<>();
+
+    new BackupRunner(archive, source, new BackupRunner.Policy(interval, DAY, false), messages::add)
+        .run();
+
+    assertThat(String.join("\n", messages))
+        .contains("--backup " + ids.getFirst(), "--backup " + ids.getLast());
   }
 
   @Test

@@ -4,6 +4,7 @@ import io.epochsync.backup.archive.Archive;
 import io.epochsync.backup.archive.BackupState;
 import io.epochsync.core.recovery.ClusterManifest;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.NavigableMap;
@@ -51,22 +52,42 @@ record RestoreDetector(Archive archive, ExportSource source, Consumer<String> lo
   private void declareUnlessKnown(NavigableMap<String, BackupState> backups) throws IOException {
     BackupState backup = backups.lastEntry().getValue();
     ClusterManifest cluster = source.readManifest();
-    if (cluster.dataId() != backup.dataId()
-        || cluster.isAwaitingRestore()
-        || !isEarlierHistory(backups.reversed().values(), cluster.getHistoryId())) {
+    if (cluster.dataId() != backup.dataId() || cluster.isAwaitingRestore()) {
       return;
     }
+    if (isEarlierHistory(backups.reversed().values(), cluster.getHistoryId())) {
+      log.accept(
+          "The cluster lacks changes that backup "
+              + backup.id()
+              + " has read, so its disks or its memory were restored without a declaration");
+      source.declareRestore("detected-by-" + backup.id());
+      log.accept("The cluster is now closed to tablets");
+    } else if (!Boolean.TRUE.equals(cluster.isClosed())
+        || cluster.restores().getLast().isLogical()) {
+      return;
+    }
+    log.accept(
+        "Repeat the access changes and purges that "
+            + describeAuditCommands(backups)
+            + " lists and any later ones, then run 'epochsync admin restore open'; see"
+            + " docs/restore-rules.md");
+  }
 
-    log.accept(
-        "The cluster lacks changes that backup "
-            + backup.id()
-            + " has read, so its disks or its memory were restored without a declaration");
-    source.declareRestore("detected-by-" + backup.id());
-    log.accept(
-        "The cluster is now closed to tablets. Repeat the access changes and purges that 'epochsync"
-            + " backup audit TARGET --backup "
-            + backup.id()
-            + " --since A_MINUTE_BEFORE_THE_COPY' lists and any later ones, then run 'epochsync admin"
-            + " restore open'; see docs/restore-rules.md");
+  /** An incomplete backup can have later calls than the complete one, and can lack earlier ones. */
+  private static String describeAuditCommands(NavigableMap<String, BackupState> backups) {
+    long historyId = backups.lastEntry().getValue().historyId();
+    List<String> commands = new ArrayList<>();
+    for (BackupState backup : backups.reversed().values()) {
+      if (backup.historyId() == historyId) {
+        commands.addFirst(
+            "'epochsync backup audit TARGET --backup "
+                + backup.id()
+                + " --since A_MINUTE_BEFORE_THE_COPY'");
+        if (backup.isComplete()) {
+          break;
+        }
+      }
+    }
+    return String.join(" or ", commands);
   }
 }

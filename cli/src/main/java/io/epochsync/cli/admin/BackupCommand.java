@@ -117,8 +117,17 @@ public final class BackupCommand {
       throws IOException {
     AuditOrder order = new AuditOrder(since.toInstant().toEpochMilli());
     try (Archive archive = archiveOptions.openArchive()) {
+      BackupState named =
+          backupId != null && archive.listIds().contains(backupId)
+              ? archive.readState(backupId)
+              : null;
+      if (named != null && !named.isComplete()) {
+        createOutput()
+            .printDiagnostic(
+                "epochsync: backup " + backupId + " is incomplete, and can lack events");
+      }
       archive.readSegments(
-          Restorer.selectBackup(archive, backupId),
+          named == null ? Restorer.selectBackup(archive, backupId) : named,
           segment -> {
             for (ExportRecord record : segment.records()) {
               if (record.event() instanceof ExportEvent.Audit(AuditEvent event)) {
