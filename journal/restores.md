@@ -26,8 +26,8 @@ and serve the other, so the evidence must come from outside.
 
 | Evidence | Result |
 | --- | --- |
-| A tablet's signed cursor from the lost history | Proves the restore, but only if such a tablet comes first. Closing on it would end the service that tablets get today after a restore. It raises an alert. |
-| The inode or birth time of the data directory | Snapshots of block devices keep both, and moving a node changes them. |
+| A tablet's signed cursor from the lost history | Proves the restore, but only if such a tablet comes first. Closing on it would end the service that tablets get today after a restore. At first it only raised an alert; [now it closes the cluster](bug-undeclared-restore-serves-purged-data.md). |
+| The inode or birth time of the data directory | Snapshots of block devices keep both, and moving a node changes them. It now closes the cluster if a majority of the nodes has changed. |
 | **A backup's cursors** | Chosen. They are ahead of the cluster, and their backup has the lost purges. It leaves the seconds until its next request. Waiting for the backup at each start would close those, and make a power failure's end depend on the backup's machine. |
 
 The backup closes the cluster and lists the lost calls, but does not repeat them. Its archive lacks the last second, and the order relative to calls in the new history is the operator's decision.
@@ -41,6 +41,8 @@ built. A digest at every 4,096th entry would only shorten the window.
 
 A jump of the wall clock is no evidence either. A resumed guest's clocks both continue until its time service steps one, and it serves meanwhile. A term that started at the
 jump would draw its ID from generators that the snapshot has too, and would bring back no purge. A running backup does see the shorter log, if it asks before that has grown again.
+
+[The times of entries](bug-resumed-memory-hides-lost-cursors.md) now expose most lost cursors.
 
 At first the procedure only forbade resuming memory, and a declaration did not repair it. A declaration can now say that memory was resumed. Each partition then forgets its
 terms, which invalidates cursors, reviews and export cursors by the one check that they share. Doing that for every declaration would hold a day's notes of all tablets.

@@ -2,14 +2,15 @@
 
 docs/operations.md: "Start empty nodes with the same node.yaml files. They copy the remaining replica." That may lose the
 earlier writes of that partition. The case checks only calls that start after the cluster has settled again.
-A cluster that refuses tablets, or does not settle, until an operator acts is correct too.
+A cluster whose partitions disagree must close instead, and a restore of its export must give a correct one.
 """
 
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from checks import assert_equal, log_message, run_scenarios
-from cluster import Cluster, create_mutation
+from checks import assert_equal, log_message, run_scenarios, wait_until
+from cluster import create_mutation
+from restorable_cluster import RestorableCluster
 
 TEAMS = [f"team-{index}" for index in range(4)]
 USERS = [f"user-{index}" for index in range(24)]
@@ -26,8 +27,30 @@ def revoke_user(cluster, team, user):
     return status, cluster.send_with_retry("POST", f"/v1/teams/{team}/pull", {}, token, retry_timeout=10)[0]
 
 
+def is_closed(cluster):
+    status, response = cluster.send_request(REMAINING_NODE, "GET", "/v1/admin/cluster")
+    return status == 200 and response["isClosed"]
+
+
+def check_new_calls(cluster, token, intact_team):
+    mutation = create_mutation("shared", "allergy", {"substance": "penicillin"})
+    result = cluster.push_until_final(token, [mutation])[0]
+    is_write_missing = result["status"] == "applied" and "penicillin" not in str(
+        cluster.pull_until_current(intact_team, token)[0]
+    )
+    with ThreadPoolExecutor(len(USERS)) as pool:
+        statuses = list(pool.map(lambda user: revoke_user(cluster, intact_team, user), USERS))
+    log_message("new write:", result, "statuses of revokes and pulls:", statuses)
+    assert_equal(
+        (statuses.count((200, 200)), statuses.count((503, 200)), is_write_missing),
+        (0, 0, False),
+        f"users who pull {intact_team} after an acknowledged revoke, users who pull it while their revoke has got 503 "
+        f"for {REVOKE_TIMEOUT_SECONDS} s, and whether its feed lacks a new applied write",
+    )
+
+
 def check_recovery(is_remaining_node_behind):
-    with Cluster("400m", partition_count=4, node_count=4) as cluster:
+    with RestorableCluster(heap="400m", node_count=4, replica_count=3) as cluster:
         token = cluster.create_teams(TEAMS, "nurse")
         nodes_by_team = {team: set(cluster.list_replicas(team, token)) for team in TEAMS}
         lost_team = next(team for team in TEAMS if nodes_by_team[team] == {*LOST_NODES, REMAINING_NODE})
@@ -51,24 +74,21 @@ def check_recovery(is_remaining_node_behind):
         if is_remaining_node_behind:
             cluster.start_node(REMAINING_NODE)
             cluster.nodes.append(REMAINING_NODE)
-        if not cluster.wait_until_settled():
-            log_message("the cluster has not settled")
+        wait_until(lambda: cluster.is_settled() or is_closed(cluster), 90, 0.25)
+        assert_equal(is_closed(cluster), is_remaining_node_behind, "isClosed")
+        if not is_remaining_node_behind:
+            check_new_calls(cluster, token, intact_team)
             return
 
-        mutation = create_mutation("shared", "allergy", {"substance": "penicillin"})
-        result = cluster.push_until_final(token, [mutation])[0]
-        is_write_missing = result["status"] == "applied" and "penicillin" not in str(
-            cluster.pull_until_current(intact_team, token)[0]
-        )
-        with ThreadPoolExecutor(len(USERS)) as pool:
-            statuses = list(pool.map(lambda user: revoke_user(cluster, intact_team, user), USERS))
-        log_message("new write:", result, "statuses of revokes and pulls:", statuses)
-        assert_equal(
-            (statuses.count((200, 200)), statuses.count((503, 200)), is_write_missing),
-            (0, 0, False),
-            f"users who pull {intact_team} after an acknowledged revoke, users who pull it while their revoke has got 503 "
-            f"for {REVOKE_TIMEOUT_SECONDS} s, and whether its feed lacks a new applied write",
-        )
+        path = f"/v1/admin/teams/{intact_team}/members/{USERS[0]}"
+        assert_equal(cluster.send_with_retry("DELETE", path, retry_timeout=1)[0], 503, "status of a revoke")
+        assert_equal(cluster.send_with_retry("POST", "/v1/admin/cluster/open")[0], 409, "status of the opening")
+        archive_options = cluster.create_archive_options()
+        settings = cluster.take_backup(archive_options)
+    with RestorableCluster(cluster, settings, heap="400m") as successor:
+        successor.run_command("restore", *archive_options)
+        successor.call_admin("POST", "cluster/open")
+        check_new_calls(successor, token, intact_team)
 
 
 run_scenarios(

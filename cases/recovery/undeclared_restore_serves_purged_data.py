@@ -1,32 +1,75 @@
-"""A cluster whose disk was rolled back without a declaration serves no purged data once a cursor has proved that."""
+"""A cluster whose disks were rolled back without a declaration serves no purged data once it has evidence of that."""
 
 import json
 
-from checks import assert_true, run_scenarios
+from checks import assert_equal, assert_true, run_scenarios, wait_until
 from cluster import Cluster, create_mutation
 
 
-def check_restore(is_declared):
-    with Cluster("400m", partition_count=2, node_count=1, replica_count=1) as cluster:
-        token = cluster.create_teams(["north"], "nurse")
-        cluster.assign_patients({"p1": ["north"]})
-        cluster.push_until_final(token, [create_mutation("p1", "chart", {"diagnosis": "confidential"})])
-        cluster.copy_disk(0)
-        cluster.call_admin("POST", "purges", {"scope": "patient", "patient": "p1"})
+def pull_team(cluster, token, cursor):
+    return cluster.send_with_retry("POST", "/v1/teams/north/pull", {"cursor": cursor}, token, retry_timeout=1)
+
+
+def create_patient(cluster):
+    token = cluster.create_teams(["north"], "nurse")
+    cluster.assign_patients({"p1": ["north"]})
+    cluster.push_until_final(token, [create_mutation("p1", "chart", {"diagnosis": "confidential"})])
+    return token
+
+
+def start_nodes(cluster, nodes):
+    for node in nodes:
+        cluster.start_node(node)
+    if not cluster.wait_until_settled():
+        raise RuntimeError("the cluster did not settle")
+
+
+def check_restore(is_block_snapshot):
+    with Cluster("400m", partition_count=2) as cluster:
+        token = create_patient(cluster)
+        cluster.stop_nodes(*cluster.nodes)
+        for node in cluster.nodes:
+            cluster.copy_disk(node, is_block_snapshot)
+        start_nodes(cluster, cluster.nodes)
+        purge = {"scope": "patient", "patient": "p1"}
+        cluster.call_admin("POST", "purges", purge)
         lost_cursor = cluster.pull_until_current("north", token)[1]
 
-        cluster.stop_nodes(0)
-        cluster.restore_disk(0)
-        cluster.start_node(0)
-        if not cluster.wait_until_settled():
-            raise RuntimeError("the restored cluster did not settle")
-        if is_declared:
-            cluster.call_admin("POST", "cluster/restores", {"name": "drill"})
-        for cursor in (lost_cursor, None):
-            page = cluster.send_with_retry("POST", "/v1/teams/north/pull", {"cursor": cursor}, token, retry_timeout=3)[
-                1
-            ]
-            assert_true("confidential" not in json.dumps(page), "a pull has the purged text")
+        cluster.stop_nodes(*cluster.nodes)
+        for node in cluster.nodes:
+            cluster.restore_disk(node)
+        start_nodes(cluster, cluster.nodes)
+        for cursor in (lost_cursor, None) if is_block_snapshot else (None, lost_cursor):
+            assert_true(
+                "confidential" not in json.dumps(pull_team(cluster, token, cursor)), "a pull has the purged text"
+            )
+
+        assert_true(wait_until(lambda: cluster.call_admin("GET", "cluster")["isClosed"], 30, 0.2), "isClosed is false")
+        cluster.call_admin("POST", "purges", purge)
+        cluster.call_admin("POST", "cluster/open")
+        page = cluster.send_with_retry("POST", "/v1/teams/north/pull", {"cursor": lost_cursor}, token)[1]
+        assert_equal([event["reason"] for event in page["events"]], ["history_changed"], "events after the opening")
 
 
-run_scenarios({"control: declared": lambda: check_restore(True), "undeclared": lambda: check_restore(False)})
+def check_moves():
+    with Cluster("400m", partition_count=2) as cluster:
+        token = create_patient(cluster)
+        cursor = cluster.pull_until_current("north", token)[1]
+        for node in cluster.nodes[:2]:
+            cluster.stop_nodes(node)
+            cluster.copy_disk(node)
+            cluster.restore_disk(node)
+            start_nodes(cluster, [node])
+        cluster.stop_nodes(*cluster.nodes)
+        start_nodes(cluster, cluster.nodes)
+        status = cluster.send_with_retry("POST", "/v1/teams/north/pull", {"cursor": cursor}, token, retry_timeout=30)[0]
+        assert_equal(status, 200, "status of a pull")
+
+
+run_scenarios(
+    {
+        "copies of files": lambda: check_restore(False),
+        "snapshots of block devices": lambda: check_restore(True),
+        "control: nodes move one by one, and all restart": check_moves,
+    }
+)

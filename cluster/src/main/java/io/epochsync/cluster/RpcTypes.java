@@ -47,6 +47,7 @@ public final class RpcTypes {
   public static final int FIND_DISCARDED_WRITE = 61;
   public static final int FIND_RESTORED_VERSIONS = 63;
   public static final int EXCHANGE_SEQUENCES = 170;
+  public static final int READ_PATIENT_ORIGIN = 171;
 
   // Erasure and reports.
   public static final int READ_PURGE_BACKLOG = 64;

@@ -43,5 +43,12 @@ public interface RaftGroup {
    */
   long getConfigurationChangeMillis();
 
+  /**
+   * Returns the monotonic time at which this replica first applied an entry of a current leader
+   * after it had started, or after a member had restarted while no leader was known. Until then it
+   * returns the current time.
+   */
+  long getRecoveryMillis();
+
   ReplicaStatus getStatus();
 }

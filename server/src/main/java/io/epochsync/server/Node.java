@@ -96,6 +96,15 @@ public final class Node implements AutoCloseable {
     }
   }
 
+  /** Runs before the node serves a request, so no later start repeats a finished check. */
+  private static void renewMarker(CopyMarker marker) {
+    try {
+      marker.renewMarker();
+    } catch (IOException e) {
+      LOGGER.warn("cannot renew the marker file in {}", marker.dataDirectory(), e);
+    }
+  }
+
   private void startComponents(boolean createsCluster) throws IOException {
     TemporaryDirectoryCheck.requireExecutableFiles(Path.of(System.getProperty("java.io.tmpdir")));
     KernelCheck.checkSocketCalls();
@@ -125,12 +134,15 @@ public final class Node implements AutoCloseable {
         DataPlaneConfig.createDefault(memory)
             .withLimits(config.limits().getQuotas(), monitor::findShortage, monitor::findDiskSpace)
             .withRetentionMillis(TimeUnit.HOURS.toMillis(config.cluster().retentionHours()));
+    CopyMarker copyMarker = new CopyMarker(config.dataDirectory());
     ClusterNode clusterNode =
         ClusterNode.start(
             clusterConfig,
             runtime,
             createsCluster,
+            copyMarker.isCopy(),
             new DataPlanes(runtime.getMainLoop()::getMonotonicMillis, dataConfig));
+    var _ = clusterNode.awaitFileAdoption().thenRun(() -> renewMarker(copyMarker));
     if (config.cluster().restoreName() != null) {
       clusterNode.declareRestore(config.cluster().restoreName());
     }

@@ -51,6 +51,7 @@ import io.epochsync.cluster.data.replica.CheckpointBacklog;
 import io.epochsync.cluster.data.replica.DigestChecker;
 import io.epochsync.cluster.data.replica.PartitionLeader;
 import io.epochsync.cluster.data.replica.PartitionReplica;
+import io.epochsync.cluster.data.replica.SequenceCheck;
 import io.epochsync.cluster.data.replica.StalledDestinations;
 import io.epochsync.cluster.data.replica.StoreJobs;
 import io.epochsync.cluster.data.routing.AdminRouter;
@@ -94,6 +95,7 @@ final class ShardDataPlane implements DataPlane {
           PartitionLeader.EXECUTE,
           PartitionLeader.EXECUTE_BEFORE,
           PushRouter.EXECUTE,
+          SequenceCheck.EXCHANGE,
           AccessDriver.RUN_OPERATION,
           AccessDriver.RUN_CALL,
           AdminRouter.READ_CLOCK,
@@ -130,6 +132,7 @@ final class ShardDataPlane implements DataPlane {
           PurgeListing.LIST,
           AuditTrail.LIST,
           DeviceConfirmations.LIST_PENDING,
+          DeviceConfirmations.READ_ORIGIN,
           SweepPreparation.READ_BACKLOG,
           SweepPreparation.COUNT_UNERASED_PURGES,
           SweepPreparation.SELECT_PURGES,
@@ -230,7 +233,7 @@ final class ShardDataPlane implements DataPlane {
     bulkLoad = new BulkLoad(queues.bulkWrites, queues.changePages, queues.resyncPages, balancer);
     cacheWarmer = new CacheWarmer(loop, host, replicas, builds, bulkLoad);
     shortages = new ShortageGuard(shard, loop, host, rpc, view, config, replicas);
-    devices = new DeviceConfirmations(loop, router);
+    devices = new DeviceConfirmations(loop, view, router, directories);
     eraser = new ShardEraser(shard, loop, host, rpc, view, replicas, builds, bulkLoad);
     PullStarter pullStarter =
         new PullStarter(

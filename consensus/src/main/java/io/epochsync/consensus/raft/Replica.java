@@ -45,7 +45,9 @@ final class Replica implements RaftReplica, EntryApplier.Listener {
   private Configuration knownConfiguration;
   private long configurationChangeMillis;
   private long rebuildMillis = Long.MAX_VALUE;
+  private long recoveryMillis;
   private int lastLedTerm = -1;
+  private boolean isRecovering = true;
   private boolean isLeader;
   private boolean isDamaged;
 
@@ -124,6 +126,11 @@ final class Replica implements RaftReplica, EntryApplier.Listener {
   public long getConfigurationChangeMillis() {
     noteConfiguration();
     return configurationChangeMillis;
+  }
+
+  @Override
+  public long getRecoveryMillis() {
+    return isRecovering ? context.loop().getMonotonicMillis() : recoveryMillis;
   }
 
   @Override
@@ -284,6 +291,7 @@ final class Replica implements RaftReplica, EntryApplier.Listener {
     } else if (participant == null) {
       guard.onContact(sender.node());
     } else if (body instanceof RaftMessage.Probe) {
+      isRecovering |= getLeaderNode() == NO_LEADER;
       participant.onProbe(sender, message);
     } else {
       participant.onMessage(sender, message);
@@ -370,8 +378,18 @@ final class Replica implements RaftReplica, EntryApplier.Listener {
       participant = new Participant(context, this, guard);
     }
     noteConfiguration();
+    noteRecovery();
     applier.scheduleTurn();
     administration.checkTransfer();
+  }
+
+  private void noteRecovery() {
+    if (isRecovering
+        && getLeaderNode() != NO_LEADER
+        && log.contains(new LogPosition(log.getCurrentTerm(), getAppliedIndex()))) {
+      isRecovering = false;
+      recoveryMillis = context.loop().getMonotonicMillis();
+    }
   }
 
   private void noteConfiguration() {

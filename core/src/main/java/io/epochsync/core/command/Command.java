@@ -28,6 +28,9 @@ public sealed interface Command {
   /** Makes every earlier timeline position count as lost, once for each {@code restoreId}. */
   record ResetTimeline(long restoreId) implements Command {}
 
+  /** See {@code Team.recordRestore}. */
+  record RecordRestore(String team, int restoreCount) implements Command {}
+
   /** Applies mutations at {@code team}. Its result is {@link CommandResult.Written}. */
   record Push(String team, Author author, Authority authority, List<Mutation> mutations)
       implements Command {}

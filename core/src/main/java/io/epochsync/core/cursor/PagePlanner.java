@@ -230,7 +230,7 @@ public final class PagePlanner {
   }
 
   private Event.@Nullable Resync findTeamResync(Cursor cursor) {
-    if (!partition.hasInHistory(cursor.timeline())) {
+    if (!partition.hasInHistory(cursor)) {
       return new Event.Resync(
           ResyncReason.HISTORY_CHANGED,
           null,
@@ -416,7 +416,7 @@ public final class PagePlanner {
         null,
         partition.getTimelineAncestors(),
         null,
-        null,
+        partition.findClockReading(),
         null);
   }
 

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 public sealed interface AccessOperation {
   /** Returns the operation that this one repeats after a restore, or else this one. */
   default AccessOperation getOriginal() {
-    return this instanceof RepeatAssignment(AssignPatient original) ? original : this;
+    return this instanceof RepeatAssignment repeat ? repeat.original : this;
   }
 
   /**
@@ -48,7 +48,7 @@ public sealed interface AccessOperation {
    * An assignment while the cluster is closed after a restore, when the operator repeats calls that
    * the restored state may include. See {@code DirectoryEntry.versionedTeams}.
    */
-  record RepeatAssignment(AssignPatient original) implements AccessOperation {}
+  record RepeatAssignment(AssignPatient original, long historyId) implements AccessOperation {}
 
   /** Revokes one of a user's devices in all teams. */
   record RevokeDevice(String device) implements AccessOperation {}

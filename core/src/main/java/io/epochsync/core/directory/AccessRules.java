@@ -55,11 +55,19 @@ final class AccessRules {
             : leaveUnchanged(patient);
       }
       case AccessOperation.RequestAdmission admission -> requestAdmission(entry, admission.team());
-      case AccessOperation.ReservePatient _ ->
-          patient == null ? createUnadmittedPatient(entry) : leaveUnchanged(patient);
+      case AccessOperation.ReservePatient _ -> {
+        entry.isCreatedWhileClosed |= patient == null;
+        yield patient == null ? createUnadmittedPatient(entry) : leaveUnchanged(patient);
+      }
       case AccessOperation.AssignPatient assign -> startAssignment(entry, assign, isRepeat, false);
-      case AccessOperation.RepeatAssignment repeat ->
-          startAssignment(entry, repeat.original(), isRepeat, true);
+      case AccessOperation.RepeatAssignment repeat -> {
+        entry.isCreatedWhileClosed |= patient == null;
+        if (!Objects.equals(entry.versionedHistoryId, repeat.historyId())) {
+          entry.versionedTeams = null;
+          entry.versionedHistoryId = repeat.historyId();
+        }
+        yield startAssignment(entry, repeat.original(), isRepeat, true);
+      }
       case AccessOperation.PurgePatient purge ->
           patient == null
               ? Progress.finish(AccessOutcome.of(AccessOutcome.Status.PATIENT_UNKNOWN, 0))

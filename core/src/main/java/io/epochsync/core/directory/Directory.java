@@ -173,6 +173,12 @@ public final class Directory {
     return entry == null ? null : entry.legalHold;
   }
 
+  /** Returns whether {@code patient} can have had teams that only a lost history knew. */
+  public boolean isCreatedWhileClosed(String patient) {
+    DirectoryEntry entry = findEntry(Target.ofPatient(patient));
+    return entry != null && entry.isCreatedWhileClosed;
+  }
+
   /** Returns the patients whose IDs follow {@code id}, in ID order. */
   public Stream<PatientListing> streamPatientsAfter(String id) {
     return patients

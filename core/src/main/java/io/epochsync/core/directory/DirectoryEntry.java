@@ -40,6 +40,12 @@ final class DirectoryEntry extends PagedValue<DirectoryEntry.Row> {
    */
   @Nullable List<TeamRef> versionedTeams;
 
+  /** The history whose repeated calls have set {@link #versionedTeams}. */
+  @Nullable Long versionedHistoryId;
+
+  /** Whether a call created the patient while the cluster was closed after a restore. */
+  boolean isCreatedWhileClosed;
+
   record Row(
       Target target,
       @Nullable PatientEntry patient,
@@ -52,7 +58,9 @@ final class DirectoryEntry extends PagedValue<DirectoryEntry.Row> {
       @Nullable List<String> lastTeams,
       @Nullable List<TeamRef> suspendedTeams,
       @Nullable LegalHold legalHold,
-      @Nullable List<TeamRef> versionedTeams) {}
+      @Nullable List<TeamRef> versionedTeams,
+      @Nullable Long versionedHistoryId,
+      @Nullable Boolean isCreatedWhileClosed) {}
 
   DirectoryEntry(Target target) {
     this.target = target;
@@ -69,6 +77,8 @@ final class DirectoryEntry extends PagedValue<DirectoryEntry.Row> {
     suspendedTeams = row.suspendedTeams;
     legalHold = row.legalHold;
     versionedTeams = row.versionedTeams;
+    versionedHistoryId = row.versionedHistoryId;
+    isCreatedWhileClosed = Objects.requireNonNullElse(row.isCreatedWhileClosed, false);
     operations = row.operations == null ? List.of() : List.copyOf(row.operations);
     recentRequestIds = List.copyOf(row.recentRequestIds);
   }
@@ -115,7 +125,9 @@ final class DirectoryEntry extends PagedValue<DirectoryEntry.Row> {
         lastTeams,
         suspendedTeams,
         legalHold,
-        versionedTeams);
+        versionedTeams,
+        versionedHistoryId,
+        isCreatedWhileClosed ? Boolean.TRUE : null);
   }
 
   @Override

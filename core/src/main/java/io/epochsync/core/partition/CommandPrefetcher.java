@@ -84,6 +84,7 @@ record CommandPrefetcher(
       case Command.Push _,
           Command.StartTerm _,
           Command.ResetTimeline _,
+          Command.RecordRestore _,
           Command.FenceSuspensions _,
           Command.Trim _,
           Command.RecordCall _,

@@ -69,6 +69,7 @@ public final class Partition {
   private final OutgoingHandoffs outgoingHandoffs = new OutgoingHandoffs(this);
   private final BuildCache cache;
   private final Timeline timeline = new Timeline();
+  private final CommitClock clock = new CommitClock(changes);
   private final AuditLog auditLog = new AuditLog(changes, this::getFeatureLevel);
   private final ExportLog exportLog;
   private final BackupCatalog backups = new BackupCatalog(changes);
@@ -146,6 +147,7 @@ public final class Partition {
     partition.lastContentId = header.lastContentId();
     partition.changes.getDigest().restoreValue(header.appliedIndex(), header.digest());
     partition.timeline.load(store);
+    partition.clock.load(store);
     partition.directory.load(store);
     partition.auditLog.load(store);
     partition.exportLog.load(store);
@@ -197,6 +199,18 @@ public final class Partition {
         && timeline.getPosition(position.index()).equals(position);
   }
 
+  /** As {@link #hasInHistory(Timeline.Position)}, and also after a memory snapshot was resumed. */
+  public boolean hasInHistory(Cursor cursor) {
+    Long clockMillis = cursor.clockMillis();
+    return hasInHistory(cursor.timeline())
+        && (clockMillis == null || clock.isPossibleReading(cursor.timeline().index(), clockMillis));
+  }
+
+  /** Returns the value of {@link Cursor#clockMillis} for the current position. */
+  public @Nullable Long findClockReading() {
+    return clock.findReading();
+  }
+
   /** Returns the value of {@link Cursor#ancestors} for the current position. */
   public List<Timeline.Ancestor> getTimelineAncestors() {
     return timeline.getAncestors();
@@ -207,10 +221,14 @@ public final class Partition {
    * team} that belongs to both histories.
    */
   public Timeline.@Nullable TeamPosition findDivergence(String team, Cursor cursor) {
-    return hasInHistory(cursor.timeline())
-        ? null
-        : timeline.findDivergence(
-            team, cursor.timeline(), Objects.requireNonNullElse(cursor.ancestors(), List.of()));
+    if (hasInHistory(cursor.timeline())) {
+      return hasInHistory(cursor) ? null : Timeline.TeamPosition.EMPTY;
+    }
+    return timeline.findDivergence(
+        team,
+        cursor.timeline(),
+        Objects.requireNonNullElse(cursor.ancestors(), List.of()),
+        clock.findIndexAfter(Objects.requireNonNullElse(cursor.clockMillis(), Long.MAX_VALUE)));
   }
 
   /** Returns whether the partition was filled from a backup. */
@@ -259,6 +277,10 @@ public final class Partition {
 
   public Collection<Outbox> getOutboxes() {
     return outboxes.values();
+  }
+
+  public @Nullable Outbox findOutbox(int destination) {
+    return outboxes.get(destination);
   }
 
   public OutgoingHandoffs getOutgoingHandoffs() {
@@ -352,6 +374,9 @@ public final class Partition {
     highestFeatureLevel = Math.max(highestFeatureLevel, featureLevel);
     directory.getCallLedger().advanceClock(entry.timeMillis());
     exportLog.setClock(entry.timeMillis());
+    if (featureLevel >= FeatureLevel.ATOMIC_CALLS) {
+      clock.recordEntry(appliedIndex, entry.timeMillis());
+    }
     List<CommandResult> results = new ArrayList<>(entry.commands().size());
     for (Command command : entry.commands()) {
       results.add(applyCommand(command, entry.timeMillis()));
@@ -558,6 +583,8 @@ public final class Partition {
       case Command.ResetTimeline reset ->
           timeline.resetTerms(
               new Timeline.Position(reset.restoreId(), appliedIndex), teams.values(), changes);
+      case Command.RecordRestore restore ->
+          getOrCreateTeam(restore.team()).recordRestore(restore.restoreCount());
       case Command.Trim trim ->
           trim.positions()
               .forEach(position -> getOutbox(position.destination()).trim(position.sequence()));

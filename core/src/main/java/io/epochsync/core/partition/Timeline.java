@@ -76,18 +76,21 @@ public final class Timeline {
 
   /**
    * Returns the last position of {@code team} that this history is known to share with the lost one
-   * that ends at {@code lostPosition} and has {@code lostAncestors}.
+   * that ends at {@code lostPosition} and has {@code lostAncestors}, and that lacks this history's
+   * entry at {@code unsharedIndex}.
    */
-  TeamPosition findDivergence(String team, Position lostPosition, List<Ancestor> lostAncestors) {
+  TeamPosition findDivergence(
+      String team, Position lostPosition, List<Ancestor> lostAncestors, long unsharedIndex) {
     Map<Long, Long> lostEndIndexes = new HashMap<>();
     lostAncestors.forEach(ancestor -> lostEndIndexes.put(ancestor.fingerprint, ancestor.lastIndex));
     lostEndIndexes.put(lostPosition.timelineId & FINGERPRINT_MASK, lostPosition.index);
     Start next = null;
     for (Term term : listRecentTerms(POSITIONED_TERM_COUNT)) {
       Long lostEndIndex = lostEndIndexes.get(term.timelineId & FINGERPRINT_MASK);
-      if (lostEndIndex != null) {
+      if (lostEndIndex != null && term.index < unsharedIndex) {
         // This history can have committed entries of the term that the lost one has dropped.
-        boolean isWholeTermShared = next != null && next.previousIndex <= lostEndIndex;
+        boolean isWholeTermShared =
+            next != null && next.previousIndex <= Math.min(lostEndIndex, unsharedIndex - 1);
         return findTeamPosition(isWholeTermShared ? next : term.start, team);
       }
       next = term.start;

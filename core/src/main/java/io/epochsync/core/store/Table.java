@@ -53,7 +53,9 @@ public enum Table {
   PENDING_FOLD,
   INBOX_FRAGMENT,
   SUSPENDED_USER,
-  OLD_DISKS;
+  OLD_DISKS,
+  CLOCK_HEAD,
+  CLOCK_GAP;
 
   /** Returns a writer that holds the prefix of this table's keys. */
   public ByteWriter startKey() {

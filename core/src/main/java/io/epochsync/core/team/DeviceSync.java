@@ -72,7 +72,7 @@ public record DeviceSync(
       epoch = team.getAccessEpoch();
     } else if (position instanceof StartPosition.At(Cursor cursor)
         && sender.promisesErasure()
-        && partition.hasInHistory(cursor.timeline())) {
+        && partition.hasInHistory(cursor)) {
       epoch = cursor.accessEpoch();
     }
     return new DeviceSync(

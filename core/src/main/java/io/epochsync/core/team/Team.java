@@ -58,6 +58,8 @@ public final class Team extends Persistent {
   private long readEpoch;
   private long accessEpoch;
   private long membershipEpoch;
+  private int restoreCount;
+  private long restoreEpoch;
 
   /** No member has changed after this log index. It is local to this replica. */
   private long memberChangeIndex;
@@ -70,7 +72,9 @@ public final class Team extends Persistent {
       long accessEpoch,
       long membershipEpoch,
       @Nullable Long patientCount,
-      @Nullable Boolean acceptsLateNotes) {}
+      @Nullable Boolean acceptsLateNotes,
+      @Nullable Integer restoreCount,
+      @Nullable Long restoreEpoch) {}
 
   public Team(
       String name, PatientStorage storage, BuildCache cache, RevokedDevices revokedSharedDevices) {
@@ -96,6 +100,8 @@ public final class Team extends Persistent {
           team.membershipEpoch = row.membershipEpoch;
           team.patientCount = Objects.requireNonNullElse(row.patientCount, 0L);
           team.acceptsLateNotes = Objects.requireNonNullElse(row.acceptsLateNotes, false);
+          team.restoreCount = Objects.requireNonNullElse(row.restoreCount, 0);
+          team.restoreEpoch = Objects.requireNonNullElse(row.restoreEpoch, 0L);
         });
     Table.MEMBER.loadRows(
         store, MEMBER_CODEC, member -> teams.apply(member.team()).indexMember(member));
@@ -284,6 +290,27 @@ public final class Team extends Persistent {
     changes.markDirty(this);
   }
 
+  /**
+   * Takes an access epoch for the cluster's restore number {@code newRestoreCount}, once. A store
+   * that confirms this epoch has no patient that only the lost history gave to this team.
+   */
+  public void recordRestore(int newRestoreCount) {
+    if (newRestoreCount > restoreCount) {
+      restoreCount = newRestoreCount;
+      restoreEpoch = ++accessEpoch;
+      changes.markDirty(this);
+    }
+  }
+
+  public boolean hasRecordedRestore(int count) {
+    return restoreCount >= count;
+  }
+
+  /** Returns the epoch of the last {@link #recordRestore}, or 0. */
+  public long getRestoreEpoch() {
+    return restoreEpoch;
+  }
+
   public void grantMembership(String user, List<String> revokedDevices) {
     putMember(
         new Member(
@@ -379,7 +406,14 @@ public final class Team extends Persistent {
     checkpoint.putRow(
         Table.TEAM.createKey(name),
         ROW_CODEC,
-        new Row(name, accessEpoch, membershipEpoch, patientCount, acceptsLateNotes));
+        new Row(
+            name,
+            accessEpoch,
+            membershipEpoch,
+            patientCount,
+            acceptsLateNotes,
+            restoreCount,
+            restoreEpoch));
   }
 
   /** Appends a new removal, or one that is migrated from store format 1. */

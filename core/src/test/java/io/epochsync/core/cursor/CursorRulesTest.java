@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochsync.core.command.Command;
 import io.epochsync.core.model.Author;
+import io.epochsync.core.partition.Timeline;
 import io.epochsync.core.testing.TestCluster;
 import io.epochsync.core.testing.TestReader;
 import io.epochsync.core.testing.TestReplica;
@@ -90,6 +91,46 @@ final class CursorRulesTest {
     assertEvents("resync HISTORY_CHANGED", "state p1 v1", "state p2 v2");
     reader.setPosition(new StartPosition.At(earlierCursor));
     assertEvents("change p2 v1", "change p2 v2");
+  }
+
+  /** A resumed leader starts no term, so the new entries have the lost ones' positions. */
+  @Test
+  void resumedMemoryIsDetectedAfterNewWritesReuseThePositions() {
+    long snapshotIndex = cluster.getLeader(NORTH).getPartition().getAppliedIndex();
+    Cursor earlierCursor = reader.getCursor();
+    cluster.writeRecords(NORTH, "p1", CHART);
+    reader.pullAll();
+    Cursor lostCursor = reader.getCursor();
+    cluster.truncateLog(NORTH.partition(), snapshotIndex);
+    cluster.advanceTime(600_000);
+    cluster.writeRecords(NORTH, "p2", CHART);
+    for (int index = 0; index < 200; index++) {
+      cluster.advanceTime(2_000);
+      cluster.commitCommand(NORTH.partition(), new Command.Trim(List.of()));
+    }
+    cluster.getLeader(NORTH).writeCheckpoint();
+    cluster.getLeader(NORTH).reloadPartition();
+
+    assertThat(cluster.getLeader(NORTH).getPartition().findDivergence("north", lostCursor))
+        .isEqualTo(Timeline.TeamPosition.EMPTY);
+    assertEvents("resync HISTORY_CHANGED", "state p1 v1", "state p2 v1");
+    reader.setPosition(new StartPosition.At(earlierCursor));
+    assertEvents("change p2 v1");
+  }
+
+  @Test
+  void stepsOfTheLeadersClockLoseNoCursor() {
+    List<Cursor> cursors = new ArrayList<>();
+    for (int index = 0; index < 300; index++) {
+      cluster.advanceTime(index % 3 == 0 ? -5_000 : 500L * (index % 11));
+      cluster.commitCommand(NORTH.partition(), new Command.Trim(List.of()));
+      reader.pullAll();
+      cursors.add(reader.getCursor());
+    }
+    cluster.getLeader(NORTH).writeCheckpoint();
+    cluster.getLeader(NORTH).reloadPartition();
+
+    assertThat(cursors).allMatch(cluster.getLeader(NORTH).getPartition()::hasInHistory);
   }
 
   @Test

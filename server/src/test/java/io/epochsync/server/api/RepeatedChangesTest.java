@@ -2,6 +2,7 @@ package io.epochsync.server.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochsync.core.testing.Conditions;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -85,6 +86,46 @@ class RepeatedChangesTest {
   }
 
   @Test
+  void duplicateOfAVersionedGrantUndoesNoMoveOfAnEarlierRestore() throws Exception {
+    Call grant = new Call(TEAMS, "{'teams':['north'],'sourceVersion':5}");
+    Call move = new Call(TEAMS, "{'teams':['south']}");
+    runCalls(move, grant);
+    closeCluster();
+    runCalls(move);
+    node.callAsAdmin("POST /v1/admin/cluster/open", "");
+    node.callAsAdmin("POST /v1/admin/cluster/restores", "{'name':'second'}");
+
+    runCalls(grant);
+
+    assertThat(readTeams()).isEqualTo("[\"south\"]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void purgeOfALostPatientListsEachStoreUntilItHasSyncedAgain(boolean isAssigned) throws Exception {
+    runCalls(new Call("PUT" + MEMBER, ""));
+    String cursor = pullNorth(null);
+    closeCluster();
+    if (isAssigned) {
+      runCalls(new Call(TEAMS, "{'teams':['south']}"));
+    }
+    String status =
+        "GET /v1/admin/purges/"
+            + node.callAsAdmin("POST /v1/admin/purges", "{'scope':'patient','patient':'p1'}")
+                .get("purge")
+                .asText();
+    node.callAsAdmin("POST /v1/admin/cluster/open", "");
+
+    assertThat(node.callAsAdmin(status, "").get("pendingDevices")).hasSize(1);
+    cursor = pullNorth(cursor);
+    assertThat(node.callAsAdmin(status, "").get("pendingDevices")).hasSize(1);
+    pullNorth(cursor);
+    Conditions.waitUntil(
+        "the store has confirmed",
+        () -> node.callAsAdmin(status, "").get("pendingDevices").isEmpty());
+  }
+
+  @Test
   void legalHoldOfALostPatientBlocksItsPurgeAfterTheAdmissionIsReplayed() throws Exception {
     runCalls(new Call("PUT" + MEMBER, ""));
     closeCluster();
@@ -108,6 +149,16 @@ class RepeatedChangesTest {
                     node.createAdminToken("admin"))
                 .body())
         .contains("legal_hold");
+  }
+
+  /** Returns the next cursor. */
+  private String pullNorth(String cursor) throws Exception {
+    return node.callSuccessfully(
+            "POST /v1/teams/north/pull",
+            "{'store':'s1'" + (cursor == null ? "" : ",'cursor':'" + cursor + "'") + "}",
+            node.createDeviceToken("nurse", "tablet"))
+        .get("cursor")
+        .asText();
   }
 
   private void closeCluster() throws Exception {

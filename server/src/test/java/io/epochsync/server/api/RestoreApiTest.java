@@ -111,6 +111,16 @@ class RestoreApiTest {
   }
 
   @Test
+  void copiedFilesCloseTheClusterBeforeAnyTabletIsServed() throws Exception {
+    restoreFiles(Map.of());
+
+    assertThat(sendAsNurse("GET /v1/teams", "", Map.of()).statusCode()).isEqualTo(503);
+    openClosedCluster();
+    node.restartNode(_ -> {}, Map.of());
+    assertThat(sendAsNurse("GET /v1/teams", "", Map.of()).statusCode()).isEqualTo(200);
+  }
+
+  @Test
   void cursorOfLostTeamClosesTheCluster() throws Exception {
     node.callAsAdmin("PUT /v1/admin/teams/lost", "");
     node.callAsAdmin("PUT /v1/admin/teams/lost/members/" + patient.id + "-nurse", "");

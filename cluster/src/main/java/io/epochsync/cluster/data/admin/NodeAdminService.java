@@ -304,7 +304,7 @@ public final class NodeAdminService implements AdminService {
   /** While the cluster is closed, the operator repeats the calls that a restore may have lost. */
   private AccessOperation markRepeat(AccessOperation.AssignPatient operation) {
     return view.getHistory().isClosed()
-        ? new AccessOperation.RepeatAssignment(operation)
+        ? new AccessOperation.RepeatAssignment(operation, view.getHistory().getId())
         : operation;
   }
 

@@ -4,9 +4,11 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import io.epochsync.cluster.ClusterView;
 import io.epochsync.cluster.RpcTypes;
 import io.epochsync.cluster.data.replica.PartitionLeader;
 import io.epochsync.cluster.data.replica.PartitionReplica;
+import io.epochsync.cluster.data.routing.Directories;
 import io.epochsync.cluster.data.routing.PartitionCall;
 import io.epochsync.cluster.data.routing.PartitionRouter;
 import io.epochsync.consensus.UnavailableException;
@@ -16,6 +18,8 @@ import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.command.Command;
 import io.epochsync.core.cursor.Cursor;
 import io.epochsync.core.cursor.StartPosition;
+import io.epochsync.core.directory.Target;
+import io.epochsync.core.model.Lists;
 import io.epochsync.core.model.TeamRef;
 import io.epochsync.core.partition.Partition;
 import io.epochsync.core.patient.HeldWrite;
@@ -43,6 +47,13 @@ public final class DeviceConfirmations {
           Answer.class,
           DeviceConfirmations::listInTeam);
 
+  public static final PartitionCall<Target, Origin> READ_ORIGIN =
+      PartitionCall.createQuery(
+          RpcTypes.READ_PATIENT_ORIGIN,
+          Target.class,
+          Origin.class,
+          (state, patient) -> new Origin(state.getDirectory().isCreatedWhileClosed(patient.id())));
+
   /** How long a node buffers a pull with a cursor before it commits it. */
   public static final long FLUSH_DELAY_MILLIS = 2_000;
 
@@ -53,7 +64,9 @@ public final class DeviceConfirmations {
   private static final int MAX_VISITED_DEVICES = 1_000;
 
   private final EventLoop loop;
+  private final ClusterView view;
   private final PartitionRouter router;
+  private final Directories directories;
   private final FailureLog failures;
 
   /** A partition has an entry exactly while its flush is scheduled or running. */
@@ -62,6 +75,9 @@ public final class DeviceConfirmations {
   /** The flushes that wait for {@link #FLUSH_DELAY_MILLIS}. */
   private final Map<Integer, EventLoop.Timer> delayedFlushes = new HashMap<>();
 
+  /** By team, the running commit of a {@link Command.RecordRestore}. */
+  private final Map<String, CompletableFuture<Void>> restoreCommits = new HashMap<>();
+
   private int bufferedCount;
 
   /** {@code registration} is complete from the start if no response waits for the commit. */
@@ -69,14 +85,20 @@ public final class DeviceConfirmations {
 
   /**
    * Asks which devices after {@code after} may hold {@code records}, or the whole patient if there
-   * are none.
+   * are none. So may each device that has not synced since restore number {@code restoreCount},
+   * unless that is 0.
    */
-  record Query(String team, String patient, List<String> records, String after) {}
+  record Query(String team, String patient, List<String> records, int restoreCount, String after) {}
+
+  record Origin(boolean isCreatedWhileClosed) {}
 
   /** {@code next} is the {@code after} of the following query, or null at the end. */
   record Answer(List<DeviceSync> devices, @Nullable String next) {}
 
-  public DeviceConfirmations(EventLoop loop, PartitionRouter router) {
+  public DeviceConfirmations(
+      EventLoop loop, ClusterView view, PartitionRouter router, Directories directories) {
+    this.view = view;
+    this.directories = directories;
     this.loop = loop;
     this.router = router;
     failures = new FailureLog(loop, "The recording of device syncs");
@@ -87,6 +109,35 @@ public final class DeviceConfirmations {
    * completes when the pull may send data and cursors, because a purge would list its store.
    */
   public CompletableFuture<Void> recordPull(
+      PartitionReplica replica, String teamName, DeviceSync.Sender sender, StartPosition position) {
+    return recordRestore(replica, teamName)
+        .thenCompose(_ -> registerStore(replica, teamName, sender, position));
+  }
+
+  /** The first pull after a restore does this. If it fails, a later pull confirms the restore. */
+  private CompletableFuture<Void> recordRestore(PartitionReplica replica, String teamName) {
+    int restoreCount = view.getHistory().restores().size();
+    Team team = replica.getState().findTeam(teamName);
+    if (team == null || team.hasRecordedRestore(restoreCount)) {
+      return completedFuture(null);
+    }
+    CompletableFuture<Void> commit = restoreCommits.get(teamName);
+    if (commit == null) {
+      commit =
+          router
+              .callLeader(
+                  replica.partition,
+                  PartitionLeader.EXECUTE,
+                  new Command.RecordRestore(teamName, restoreCount))
+              .thenCompose(_ -> replica.leases.acquire())
+              .handle((_, _) -> null);
+      restoreCommits.put(teamName, commit);
+      var _ = commit.thenRun(() -> restoreCommits.remove(teamName));
+    }
+    return commit;
+  }
+
+  private CompletableFuture<Void> registerStore(
       PartitionReplica replica, String teamName, DeviceSync.Sender sender, StartPosition position) {
     Partition state = replica.getState();
     Team team = state.findTeam(teamName);
@@ -106,8 +157,7 @@ public final class DeviceConfirmations {
     }
     boolean mustWait =
         team.findDenial(sender.reader()) == null
-            && !(position instanceof StartPosition.At(Cursor cursor)
-                && state.hasInHistory(cursor.timeline()));
+            && !(position instanceof StartPosition.At(Cursor cursor) && state.hasInHistory(cursor));
     return bufferPull(replica, sync, mustWait);
   }
 
@@ -159,16 +209,35 @@ public final class DeviceConfirmations {
   }
 
   /**
-   * Returns the devices of {@code teams} that may hold data of the patient which they have lost.
+   * Returns the devices of {@code teams} that may hold data of the patient which they have lost. If
+   * a restore can have lost its admission, any team may have had it.
    */
   public CompletableFuture<List<DeviceSync>> listPendingDevices(
       List<TeamRef> teams, String patient, List<String> records) {
+    int restoreCount = view.getHistory().restores().size();
+    if (restoreCount == 0) {
+      return collectTeams(teams, patient, records, 0);
+    }
+    // A backup does not have the origin of a patient.
+    boolean hasNoTeam = teams.stream().allMatch(TeamRef::isUnassigned);
+    return router
+        .callLeader(directories.getPartition(patient), READ_ORIGIN, Target.ofPatient(patient))
+        .thenCompose(
+            origin ->
+                origin.isCreatedWhileClosed || hasNoTeam
+                    ? collectTeams(
+                        Lists.union(view.listCachedTeams(), teams), patient, records, restoreCount)
+                    : collectTeams(teams, patient, records, 0));
+  }
+
+  private CompletableFuture<List<DeviceSync>> collectTeams(
+      List<TeamRef> teams, String patient, List<String> records, int restoreCount) {
     return Futures.callAll(
             teams.stream().sorted(Comparator.comparing(TeamRef::name)).toList(),
             team ->
                 collectDevices(
                     team.partition(),
-                    new Query(team.name(), patient, records, ""),
+                    new Query(team.name(), patient, records, restoreCount, ""),
                     new ArrayList<>()))
         .thenApply(lists -> lists.stream().flatMap(List::stream).toList());
   }
@@ -184,7 +253,12 @@ public final class DeviceConfirmations {
                   ? completedFuture(devices)
                   : collectDevices(
                       partition,
-                      new Query(query.team, query.patient, query.records, answer.next),
+                      new Query(
+                          query.team,
+                          query.patient,
+                          query.records,
+                          query.restoreCount,
+                          answer.next),
                       devices);
             });
   }
@@ -258,7 +332,9 @@ public final class DeviceConfirmations {
     boolean includesDenied = query.records.isEmpty() && team.findCopy(query.patient) != null;
     // No cursor confirms the purge of a discarded write. The loss of its patient erases it too.
     boolean includesAll =
-        HeldWrite.findPurgedKey(query.records) != null && team.findCopy(query.patient) != null;
+        (HeldWrite.findPurgedKey(query.records) != null && team.findCopy(query.patient) != null)
+            || !team.hasRecordedRestore(query.restoreCount);
+    long restoreEpoch = query.restoreCount == 0 ? 0 : team.getRestoreEpoch();
     // A restored access log lacks the removals of the lost history.
     long requiredEpoch =
         state.isRestored() && !includesDenied
@@ -275,7 +351,7 @@ public final class DeviceConfirmations {
             .filter(
                 device ->
                     includesAll
-                        || device.accessEpoch() < requiredEpoch
+                        || device.accessEpoch() < Math.max(requiredEpoch, restoreEpoch)
                         || (includesDenied && team.findDenial(device.reader()) != null))
             .toList(),
         visited.size() < MAX_VISITED_DEVICES ? null : visited.getLast().formatPosition());

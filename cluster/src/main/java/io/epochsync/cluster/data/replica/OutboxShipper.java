@@ -16,6 +16,7 @@ import io.epochsync.core.message.Outbox;
 import io.epochsync.core.message.OutboxBudget;
 import io.epochsync.core.message.OutboxPosition;
 import io.epochsync.core.model.PartitionTable;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -53,6 +54,10 @@ public final class OutboxShipper {
   private final CommandQueue commands;
   private final PartitionTable<Link> links = new PartitionTable<>();
   private final long maxUntrimmedBytes;
+
+  /** The destinations that have passed the {@link SequenceCheck} of this term. */
+  private final BitSet permittedDestinations = new BitSet();
+
   private final FailureLog failures;
 
   /**
@@ -116,10 +121,35 @@ public final class OutboxShipper {
   void scheduleDelivery(Outbox outbox) {
     Link link = links.computeIfAbsent(outbox.getDestination(), _ -> new Link(outbox));
     // After this term, another leader can have trimmed the outbox beyond deliveredSequence.
-    if (closure == null && !link.isScheduled && link.maySend()) {
+    if (closure == null
+        && permittedDestinations.get(outbox.getDestination())
+        && !link.isScheduled
+        && link.maySend()) {
       link.isScheduled = true;
       loop.executeAfterBatch(() -> deliverBatch(link));
     }
+  }
+
+  void permitDestination(int destination) {
+    permittedDestinations.set(destination);
+    Link link = links.get(destination);
+    if (link != null) {
+      scheduleDelivery(link.outbox);
+    }
+  }
+
+  /** Fails what waits for {@code destination}, unless that is permitted. */
+  void failIfNotPermitted(int destination, Throwable failure) {
+    Link link = links.get(destination);
+    if (link != null && !permittedDestinations.get(destination)) {
+      failWaiters(link, failure);
+    }
+  }
+
+  /** Returns the last sequence that {@code destination} is known to have committed. */
+  long getDeliveredSequence(int destination) {
+    Link link = links.get(destination);
+    return link == null ? 0 : link.deliveredSequence;
   }
 
   /** Completes when the destination has committed everything up to {@code position}. */

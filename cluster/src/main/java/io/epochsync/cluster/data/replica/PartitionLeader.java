@@ -53,6 +53,7 @@ public final class PartitionLeader {
   public final HandoffSender handoffs;
   public final LeaseGrantor leases;
   public final FenceTracker fences;
+  final SequenceCheck sequences;
   final AccessDriver access;
   public final @Nullable SweepCoordinator sweeps;
 
@@ -80,6 +81,7 @@ public final class PartitionLeader {
             loop, view, bulkWrites, heldWriteQuota, shortages, this::awaitCopies, replica);
     pushes = new RunningPushes(loop, this::executePush);
     shipper = new OutboxShipper(loop, view, router, outboxBatches, replica.store, commands);
+    sequences = new SequenceCheck(loop, view, router, replica, shipper);
     leases = new LeaseGrantor(loop, rpc, config, replicas, replica);
     fences = new FenceTracker(loop, router, replica.partition, replica.getState(), leases);
     handoffs =
@@ -124,6 +126,7 @@ public final class PartitionLeader {
     UnavailableException failure = new UnavailableException("the partition's leader has changed");
     commands.close(failure);
     shipper.close(failure);
+    sequences.close();
     handoffs.close(failure);
     leases.close();
     access.close(failure);

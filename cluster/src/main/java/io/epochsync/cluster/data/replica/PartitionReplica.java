@@ -11,6 +11,7 @@ import io.epochsync.cluster.data.erasure.ShardEraser;
 import io.epochsync.cluster.data.fence.LeaseHolder;
 import io.epochsync.cluster.data.fence.PageMemory;
 import io.epochsync.cluster.data.fence.SendGate;
+import io.epochsync.cluster.data.routing.PartitionCall;
 import io.epochsync.cluster.data.routing.PartitionRouter;
 import io.epochsync.cluster.data.sync.SharedBuilds;
 import io.epochsync.cluster.data.sync.TeamWatchers;
@@ -160,6 +161,7 @@ public final class PartitionReplica implements DataPlane.Replica, PartitionListe
   public void onMessageQueued(Outbox outbox) {
     if (leadership != null) {
       leadership.shipper.scheduleDelivery(outbox);
+      leadership.sequences.prioritizePeer(outbox.getDestination());
     }
   }
 
@@ -210,7 +212,14 @@ public final class PartitionReplica implements DataPlane.Replica, PartitionListe
 
   /** Returns whether this replica leads and may handle requests. */
   public boolean isServingLeader() {
-    return isLeader() && digestMismatch == null;
+    return leadership != null && digestMismatch == null && !leadership.sequences.isBlocking();
+  }
+
+  /** As {@link #isServingLeader}, but the {@link SequenceCheck} does not block its own call. */
+  public boolean servesCall(PartitionCall<?, ?> call) {
+    return call.type() == SequenceCheck.EXCHANGE.type()
+        ? isLeader() && digestMismatch == null
+        : isServingLeader();
   }
 
   /** Returns the level for new entries. An earlier leader can have had a newer cluster view. */

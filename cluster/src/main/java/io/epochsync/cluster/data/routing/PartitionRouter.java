@@ -75,7 +75,7 @@ public final class PartitionRouter {
         (_, bytes) -> {
           ByteReader reader = new ByteReader(bytes);
           PartitionReplica replica = replicas.get(reader.readVarintAsInt());
-          if (replica == null || !replica.isServingLeader()) {
+          if (replica == null || !replica.servesCall(call)) {
             int leader = replica == null ? RaftGroup.NO_LEADER : replica.getLeaderNode();
             return completedFuture(
                 new ByteWriter(8)
@@ -111,7 +111,7 @@ public final class PartitionRouter {
   }
 
   /** Takes each attempt's request from {@code requestFactory}, whose failure ends the call. */
-  <Q, R> CompletableFuture<R> callLeaderWithFactory(
+  public <Q, R> CompletableFuture<R> callLeaderWithFactory(
       int partition,
       PartitionCall<Q, R> call,
       Supplier<CompletableFuture<Q>> requestFactory,
@@ -225,8 +225,8 @@ public final class PartitionRouter {
     }
 
     private void sendRequest(Q request) {
-      PartitionReplica replica = findLocalLeader(partition);
-      if (replica != null) {
+      PartitionReplica replica = replicas.get(partition);
+      if (replica != null && replica.servesCall(call)) {
         Futures.onComplete(
             loop,
             call.handler().apply(replica, request),

@@ -153,7 +153,7 @@ final class HistoryCheck {
     // A replica that lacks the position can be merely behind.
     TeamRef team = view.findCachedTeam(history.team());
     PartitionReplica replica = team == null ? null : replicas.get(team.partition());
-    return replica != null && replica.getState().hasInHistory(cursor.timeline());
+    return replica != null && replica.getState().hasInHistory(cursor);
   }
 
   /** {@code histories} are of one team. They stay unconfirmed if the call fails. */

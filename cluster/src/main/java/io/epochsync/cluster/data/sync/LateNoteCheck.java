@@ -161,7 +161,7 @@ public final class LateNoteCheck {
                 note ->
                     note.cursor.membershipEpoch() == member.epoch()
                         && note.cursor.offset() >= team.getFeed().getHorizon()
-                        && state.hasInHistory(note.cursor.timeline()))
+                        && state.hasInHistory(note.cursor))
             .toList(),
         team.findCopy(query.patient) == null
             ? team.getAccessLog().getIndex().createEpochSearch(query.patient, List.of())

@@ -23,7 +23,7 @@ record LostCursorCheck(ClusterView view, PartitionRouter router) {
   CompletableFuture<Void> checkPosition(
       PartitionReplica replica, String team, StartPosition position) {
     if (!(position instanceof StartPosition.At(Cursor cursor))
-        || replica.getState().hasInHistory(cursor.timeline())
+        || replica.getState().hasInHistory(cursor)
         || !view.getHistory().isUndeclaredIfLost(cursor)) {
       return CompletableFuture.allOf();
     }

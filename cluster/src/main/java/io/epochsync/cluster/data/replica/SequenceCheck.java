@@ -1,0 +1,221 @@
+package io.epochsync.cluster.data.replica;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.epochsync.cluster.ClusterView;
+import io.epochsync.cluster.RpcTypes;
+import io.epochsync.cluster.control.state.HistoryLoss;
+import io.epochsync.cluster.data.routing.PartitionCall;
+import io.epochsync.cluster.data.routing.PartitionRouter;
+import io.epochsync.consensus.runtime.EventLoop;
+import io.epochsync.consensus.runtime.Failures;
+import io.epochsync.consensus.runtime.Futures;
+import io.epochsync.core.message.Outbox;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compares a new leader's message sequences with those of every other partition, and closes the
+ * cluster if they prove that this partition has lost committed entries. Owned by the event loop,
+ * for one term.
+ *
+ * <p>A peer can have applied only messages that this partition had committed, and can have trimmed
+ * only messages that this partition had applied. A peer gets no message of this term before its
+ * comparison, so new messages cannot hide a reused sequence.
+ */
+public final class SequenceCheck {
+  /** Each side compares the other's report, so one exchange serves both. */
+  public static final PartitionCall<Report, Report> EXCHANGE =
+      PartitionCall.create(
+          RpcTypes.EXCHANGE_SEQUENCES,
+          Report.class,
+          Report.class,
+          (replica, report) -> replica.getLeadership().sequences.answerReport(report));
+
+  /**
+   * Entries are lost only if replicas restart. For this long after that, a leader serves no request
+   * until the check is complete. The limit keeps an unavailable partition from blocking the others.
+   */
+  private static final long MAX_WAIT_MILLIS = 3_000;
+
+  private static final int MAX_CALLS_IN_FLIGHT = 16;
+  private static final long RETRY_DELAY_MILLIS = 200;
+
+  private final EventLoop loop;
+  private final ClusterView view;
+  private final PartitionRouter router;
+  private final PartitionReplica replica;
+  private final OutboxShipper shipper;
+  private final long waitEndMillis;
+  private final BitSet uncheckedPeers = new BitSet();
+  private final BitSet callingPeers = new BitSet();
+  private final BitSet inconsistentPeers = new BitSet();
+
+  /** By unchecked peer, the last sequence of its outbox at the start of the term. */
+  private final Map<Integer, Long> startSequences = new HashMap<>();
+
+  private int lastCalledPeer;
+  private boolean isClosed;
+
+  /**
+   * What {@code partition} knows of the receiver.
+   *
+   * @param appliedSequence the last message of the receiver that it has applied
+   * @param deliveredSequence its last message that the receiver has acknowledged
+   */
+  record Report(int partition, long appliedSequence, long deliveredSequence) {}
+
+  SequenceCheck(
+      EventLoop loop,
+      ClusterView view,
+      PartitionRouter router,
+      PartitionReplica replica,
+      OutboxShipper shipper) {
+    this.loop = loop;
+    this.view = view;
+    this.router = router;
+    this.replica = replica;
+    this.shipper = shipper;
+    waitEndMillis = replica.getGroup().getRecoveryMillis() + MAX_WAIT_MILLIS;
+    lastCalledPeer = replica.partition;
+    uncheckedPeers.set(0, view.getPartitionCount());
+    uncheckedPeers.clear(replica.partition);
+    for (Outbox outbox : replica.getState().getOutboxes()) {
+      startSequences.put(outbox.getDestination(), outbox.getLastSequence());
+    }
+    shipper.permitDestination(replica.partition);
+    loop.execute(
+        () -> {
+          replica.getState().getOutboxes().stream()
+              .filter(outbox -> outbox.getTrimmedSequence() < outbox.getLastSequence())
+              .map(Outbox::getDestination)
+              .toList()
+              .forEach(this::prioritizePeer);
+          callPeers();
+        });
+  }
+
+  /** Returns whether the leader must not serve requests yet. */
+  boolean isBlocking() {
+    return !uncheckedPeers.isEmpty() && loop.getMonotonicMillis() < waitEndMillis;
+  }
+
+  void close() {
+    isClosed = true;
+  }
+
+  /** Calls {@code peer} at once, beyond the limit, because a message waits for it. */
+  void prioritizePeer(int peer) {
+    if (uncheckedPeers.get(peer) && !callingPeers.get(peer)) {
+      callPeer(peer);
+    }
+  }
+
+  private void callPeers() {
+    while (!isClosed && callingPeers.cardinality() < MAX_CALLS_IN_FLIGHT) {
+      BitSet candidates = (BitSet) uncheckedPeers.clone();
+      candidates.andNot(callingPeers);
+      if (candidates.isEmpty()) {
+        return;
+      }
+      int next = candidates.nextSetBit(lastCalledPeer + 1);
+      lastCalledPeer = next < 0 ? candidates.nextSetBit(0) : next;
+      callPeer(lastCalledPeer);
+    }
+  }
+
+  private void callPeer(int peer) {
+    callingPeers.set(peer);
+    Runnable finishCall =
+        () -> {
+          callingPeers.clear(peer);
+          callPeers();
+        };
+    Futures.continueOnLoop(
+        loop,
+        router
+            .callLeaderWithFactory(
+                peer,
+                EXCHANGE,
+                () -> isClosed ? createLeaderChangeFailure() : completedFuture(createReport(peer)),
+                () -> {})
+            .thenCompose(this::compareReport),
+        _ -> finishCall.run(),
+        failure -> {
+          shipper.failIfNotPermitted(peer, failure);
+          loop.schedule(RETRY_DELAY_MILLIS, finishCall);
+        });
+  }
+
+  private CompletableFuture<Report> answerReport(Report report) {
+    return compareReport(report).thenApply(_ -> createReport(report.partition));
+  }
+
+  private Report createReport(int peer) {
+    return new Report(
+        replica.partition,
+        replica.getState().getAppliedSequence(peer),
+        shipper.getDeliveredSequence(peer));
+  }
+
+  /** The confirmation rules out that a later leader has caused what {@code report} shows. */
+  private CompletableFuture<Void> compareReport(Report report) {
+    int peer = report.partition;
+    return replica
+        .getGroup()
+        .confirmLeadership()
+        .thenCompose(
+            _ -> {
+              if (isClosed) {
+                return createLeaderChangeFailure();
+              }
+              String evidence = findEvidence(report);
+              if (evidence == null) {
+                finishPeer(peer);
+                return completedFuture(null);
+              }
+              inconsistentPeers.set(peer);
+              return view.reportLoss(
+                      new HistoryLoss(
+                          view.getHistory().getId(), HistoryLoss.Kind.PARTITIONS, evidence))
+                  .thenRun(() -> finishPeer(peer));
+            });
+  }
+
+  private @Nullable String findEvidence(Report report) {
+    int peer = report.partition;
+    Outbox outbox = replica.getState().findOutbox(peer);
+    long sentSequence =
+        uncheckedPeers.get(peer) || outbox == null
+            ? startSequences.getOrDefault(peer, 0L)
+            : outbox.getLastSequence();
+    long appliedSequence = replica.getState().getAppliedSequence(peer);
+    if (report.appliedSequence <= sentSequence && report.deliveredSequence <= appliedSequence) {
+      return null;
+    }
+    return ("partition %s has lost committed entries: it has sent %s and applied %s messages of"
+            + " its exchange with partition %s, which has applied %s and delivered %s")
+        .formatted(
+            replica.partition,
+            sentSequence,
+            appliedSequence,
+            peer,
+            report.appliedSequence,
+            report.deliveredSequence);
+  }
+
+  private static <T> CompletableFuture<T> createLeaderChangeFailure() {
+    return Failures.createUnavailable("the partition's leader has changed");
+  }
+
+  private void finishPeer(int peer) {
+    uncheckedPeers.clear(peer);
+    startSequences.remove(peer);
+    if (!inconsistentPeers.get(peer)) {
+      shipper.permitDestination(peer);
+    }
+  }
+}

@@ -1,0 +1,89 @@
+package io.epochsync.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.epochsync.cluster.api.AdminCall;
+import io.epochsync.simulation.cluster.ClusterShape;
+import io.epochsync.simulation.cluster.SimulatedNode;
+import io.epochsync.simulation.workload.DirectReader;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Loses committed entries without a declaration. */
+final class LostHistoryTest {
+  private static final int USER_COUNT = 24;
+
+  @Test
+  void lostCursorClosesEveryNodeBeforeItsPullIsAnswered() {
+    Scenario scenario = new Scenario(4);
+    List<SimulatedNode> nodes = scenario.cluster.getNodes();
+    scenario.importPatient("p1", "north");
+    List<SimulatedNode.Backup> copies = nodes.stream().map(SimulatedNode::createBackup).toList();
+    scenario.awaitResult(scenario.administrator.purgePatient("p1", List.of()));
+    DirectReader reader = new DirectReader(scenario.cluster, Scenario.NURSE, "north");
+    scenario.pullEvents(reader, scenario.leader);
+    scenario.cluster.getCheckers().disableChecks();
+    nodes.forEach(node -> node.restoreBackup(copies.get(node.getId())));
+    startNodes(scenario, nodes);
+
+    assertThat(scenario.pullEvents(reader, scenario.otherNode)).isEmpty();
+
+    assertThat(reader.getLastRefusal()).hasMessageContaining("closed to tablets");
+    assertThat(nodes).allMatch(node -> node.getProcess().isClosed());
+    scenario.scheduler.runFor(2_000);
+    nodes.forEach(SimulatedNode::killProcess);
+    startNodes(scenario, nodes);
+    assertThat(nodes).allMatch(node -> node.getProcess().isClosed());
+  }
+
+  /** Of four nodes, some partitions have both wiped ones, and the others only one. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void lossOfAMajorityClosesTheClusterOnlyIfPartitionsDisagree(boolean isRemainingReplicaBehind) {
+    Scenario scenario =
+        new Scenario(new ClusterShape(4, 4, 3, 1 << 20, 1L << 30, Long.MAX_VALUE, 300_000));
+    List<SimulatedNode> nodes = scenario.cluster.getNodes();
+    SimulatedNode remainingNode = scenario.otherNode;
+    List<SimulatedNode> wipedNodes =
+        nodes.stream().filter(node -> !node.equals(remainingNode)).limit(2).toList();
+    scenario.scheduler.runFor(2_000);
+    if (isRemainingReplicaBehind) {
+      remainingNode.killProcess();
+    }
+    for (int user = 0; user < USER_COUNT; user++) {
+      for (String team : List.of("north", "south")) {
+        scenario.awaitResult(scenario.administrator.setMembership(team, "user" + user, true));
+      }
+    }
+    scenario.scheduler.runFor(2_000);
+    scenario.cluster.getCheckers().disableChecks();
+    remainingNode.killProcess();
+    wipedNodes.forEach(SimulatedNode::wipeDisks);
+    remainingNode.startProcess();
+    startNodes(scenario, wipedNodes);
+
+    assertThat(nodes).allMatch(node -> node.getProcess().isClosed() == isRemainingReplicaBehind);
+    if (isRemainingReplicaBehind) {
+      assertThatThrownBy(remainingNode.getProcess()::getAdminService)
+          .hasMessageContaining("has lost committed entries");
+      assertThatThrownBy(
+              () ->
+                  scenario.awaitResult(
+                      remainingNode
+                          .getProcess()
+                          .getClusterService()
+                          .openCluster(AdminCall.of("operator"))))
+          .hasStackTraceContaining("closed permanently");
+    }
+  }
+
+  private static void startNodes(Scenario scenario, List<SimulatedNode> nodes) {
+    nodes.forEach(SimulatedNode::startProcess);
+    scenario.scheduler.runUntil(
+        "the nodes are ready", 60_000, () -> nodes.stream().allMatch(SimulatedNode::isReady));
+    scenario.scheduler.runFor(5_000);
+  }
+}
