@@ -22,6 +22,7 @@ import io.epochsync.server.config.NodeConfig;
 import io.epochsync.server.http.HttpServer;
 import io.epochsync.server.http.KernelCheck;
 import io.epochsync.server.tls.TlsContexts;
+import io.epochsync.storage.DurableFiles;
 import io.epochsync.storage.RocksStoreProvider;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
@@ -184,7 +185,7 @@ public final class Node implements AutoCloseable {
 
   /** Two processes on one directory would corrupt the write-ahead log. */
   private void lockDataDirectory() throws IOException {
-    Files.createDirectories(config.dataDirectory());
+    DurableFiles.createDirectories(config.dataDirectory());
     FileChannel lockFile =
         addResource(
             FileChannel.open(

@@ -19,7 +19,7 @@ public record AccessOutcome(Status status, long assignmentEpoch, @Nullable Strin
     ADMITTED,
     /** The source version is not above the target's last one. */
     OUTDATED,
-    /** The patient has never had any of the records of a purge. */
+    /** Before feature level 4, the patient has never had any of the records of a purge. */
     NO_SUCH_RECORDS,
     /** The call has run before, and the {@link CallLedger} no longer has its result. */
     RESULT_EXPIRED,

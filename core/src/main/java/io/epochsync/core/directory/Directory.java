@@ -431,7 +431,9 @@ public final class Directory {
       DirectoryEntry entry, AccessOperation.PurgePatient purge, AccessOutcome outcome) {
     List<String> missingRecords = purges.listMissingRecords(entry, purge.records());
     AccessOutcome.Status status = outcome.status();
-    if (!missingRecords.isEmpty() && missingRecords.size() == purge.records().size()) {
+    if (featureLevel.getAsInt() < FeatureLevel.ATOMIC_CALLS
+        && !missingRecords.isEmpty()
+        && missingRecords.size() == purge.records().size()) {
       status = AccessOutcome.Status.NO_SUCH_RECORDS;
     } else if (entry.findings != null && !hasChanged(entry.findings)) {
       status = AccessOutcome.Status.UNCHANGED;

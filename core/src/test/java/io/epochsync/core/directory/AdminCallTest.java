@@ -122,9 +122,9 @@ final class AdminCallTest {
     cluster.assignPatient("p1", NORTH, SOUTH);
     cluster.writeRecords(NORTH, "p1", Operation.create("visit"));
 
-    assertPurge(List.of("typo"), Status.NO_SUCH_RECORDS, List.of("typo"));
+    assertPurge(List.of("typo"), Status.CHANGED, List.of("typo"));
     restartDirectory(PATIENT);
-    assertPurge(List.of("typo"), Status.NO_SUCH_RECORDS, List.of("typo"));
+    assertPurge(List.of("typo"), Status.UNCHANGED, List.of("typo"));
     assertPurge(List.of("typo", "visit"), Status.CHANGED, List.of("typo"));
     assertPurge(List.of("visit"), Status.UNCHANGED, List.of());
   }
