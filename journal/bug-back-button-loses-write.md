@@ -1,6 +1,6 @@
 # K2: in WebKit, the Back button lost a saved write
 
-An independent tester (a model) found it. Two pages of one application opened the store in turn. After Back, the first page's next write overwrote the row of the second page's. The second page also hid every team.
+An independent tester (a model) found it. Two pages of one application opened the store in turn. After Back, the first page's next write overwrote the row of the second page's. The second page also hid every team. After two such pages, the first showed a removed patient with the records of another, whose copy had the same ID.
 
 **Cause.** WebKit releases a page's Web Locks when the page enters the back/forward cache. The restored client went on without its lock and with its old metadata. The markers' session did not end either.
 

@@ -8,4 +8,4 @@ Found by an independent tester (a model). After a move between two of the tablet
 
 **Test.** The fixtures `move-between-own-teams`, `confirmed-loss-of-patient`, `removal-after-undeclared-restore`, `loss-without-token` and `revoked-device-erases-writes`; `ReplayTest`, `removals.test.js` and `RestoreApiTest`; the cases `move-erases-replay-copy` and `move-erases-held-write`.
 
-**Cost.** A sync that removes a patient with own writes adds a status call and a round of pulls, and a status call reads the directories twice (not measured). A tablet without a token keeps its own applied text, hidden, for up to 72 hours. A revoked device still loses a write that an undeclared restore has lost.
+**Cost.** A sync that removes a patient with own writes adds a status call and a round of pulls, and a status call reads the directories twice (not measured). A tablet without a token keeps its own applied text, hidden, for up to 72 hours. A revoked device needed a [further fix](bug-revoked-device-loses-replay.md).

@@ -246,6 +246,25 @@ it('confirms before an overwrite field replaces a value that its author has not 
   await confirmDecision(page, 'Yes, release to the chart', 'Applied as');
 });
 
+it('names the record of an overwrite for which the review has no field', async () => {
+  await pushHeldEdits({ unnamed: ['handover', { note: 'Call the family.' }] });
+  // A server omits the fields only beyond 50,000 conflicts.
+  const isReview = ({ pathname }) => pathname.endsWith('/held/unnamed');
+  await page.route(isReview, async (route) => {
+    const response = await route.fetch();
+    const json = await response.json();
+    json.group[0].overwrites = [{ record: 'handover' }];
+    await route.fulfill({ response, json });
+  });
+  await openReview('unnamed');
+
+  await getButton(dialog, 'Release to the chart').click();
+
+  await dialog.getByText('had not seen: fields of record handover.').waitFor();
+  await confirmDecision(page, 'Yes, release to the chart', 'Applied as');
+  await page.unroute(isReview);
+});
+
 it('overwrites only the values that the review has shown', async () => {
   await pushHeldEdits({ racing: ['order', { dose: '20 mg' }] });
   await openReview('racing');

@@ -128,6 +128,10 @@ for (const [name, server] of serversByBrowser) {
       assert.equal(await server.call('readMarkerOfCachedPage'), false);
     });
 
+    it('keeps a clear marker if the origin private file system is refused', async () => {
+      assert.equal(await server.call('readMarkerWithoutFileSystem'), false);
+    });
+
     for (const release of RELEASES) {
       it(`opens a store of release ${release}`, async () => {
         const dump = JSON.parse(readFileSync(getReleasedFile(release, 'indexeddb.json'), 'utf8'));

@@ -5,13 +5,19 @@ import { openSqliteStore } from '@epochsync/client/sqlite';
 import { FIXTURE_NAMES, readFixture } from './support/files.js';
 import { decodePages, runFixture } from './support/fixture-runner.js';
 import { assertChecks } from './support/platform-suite.js';
-import { createPath } from './support/sqlite-suite.js';
+import { createPath, hasText } from './support/sqlite-suite.js';
 
 describe('fixtures on SQLite', () => {
   for (const name of FIXTURE_NAMES) {
     it(name, async () => {
       const path = createPath();
-      assertChecks(await runFixture(readFixture(name).steps, () => openSqliteStore(path)));
+      assertChecks(
+        await runFixture(
+          readFixture(name).steps,
+          () => openSqliteStore(path),
+          (text) => hasText(path, text),
+        ),
+      );
     });
   }
 });

@@ -112,9 +112,7 @@ for (const [path, status] of [
   ['status', 403],
 ]) {
   it(`keeps a held write of a removed patient if only ${path} gets ${status}`, async (context) => {
-    const { client, handlers, listStoredRecords } = await openClientWithWrites(context, {
-      retryTimeoutMillis: 1,
-    });
+    const { client, handlers, listStoredRecords } = await openClientWithWrites(context);
     Object.assign(handlers, {
       pull: createRemovalResponse,
       status: createStatusHandler(HELD, [PATIENT]),
@@ -156,7 +154,6 @@ for (const [status, body] of [
     let tokenCount = 0;
     const { client, handlers, listStoredRecords } = await openClientWithWrites(context, {
       getToken: () => `${createUnsignedToken()}${tokenCount++}`,
-      retryTimeoutMillis: 1,
     });
     const refuseToken = () => new Response(body, { status });
     const removal = encodePage({ cursor: 'removed', removedPatients: [PATIENT] });
@@ -167,7 +164,13 @@ for (const [status, body] of [
       tokenless: () => createPageResponse(removal),
     });
 
-    await assert.rejects(client.sync(), { status });
+    if (body === '<html>') {
+      // A sync would retry a proxy's refusal until its timeout.
+      client.startFollowing();
+      await waitUntil(async () => assert.equal((await listStoredRecords()).length, 1));
+    } else {
+      await assert.rejects(client.sync(), { status });
+    }
 
     assert.deepEqual(await listStoredRecords(), ['retained']);
   });

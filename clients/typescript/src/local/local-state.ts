@@ -408,7 +408,7 @@ export class LocalState {
       }
     }
     if (notices.some(({ reason }) => reason === 'device_revoked')) {
-      this.writes.eraseTextOfRevokedDevice();
+      this.writes.expireMutationsOfRevokedDevice();
     }
   }
 }

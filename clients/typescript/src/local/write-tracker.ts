@@ -232,9 +232,14 @@ export class WriteTracker {
     }
   }
 
-  /** Erases the text that awaits the confirmation of a loss. */
-  eraseTextOfRevokedDevice(): void {
-    this.listUnconfirmed().forEach((mutation) => this.eraseText(mutation));
+  /**
+   * Ends the retention of the mutations without a copy. The next status call erases them, unless it
+   * shows that a restore has lost one.
+   */
+  expireMutationsOfRevokedDevice(): void {
+    this.listUnconfirmed()
+      .filter(isRetained)
+      .forEach((mutation) => this.queue.put({ ...mutation, retainedAtMillis: 0 }));
   }
 
   /**

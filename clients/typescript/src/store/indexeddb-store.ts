@@ -50,6 +50,21 @@ function getStorageManager(): Partial<StorageManager> | undefined {
   return navigator.storage;
 }
 
+/**
+ * WebKitGTK has no origin private file system, and a private window of Firefox refuses it. After any
+ * other failure, it can still have a marker that is set.
+ */
+async function hasFileSystem(): Promise<boolean> {
+  const directory = getStorageManager()?.getDirectory?.();
+  return (
+    directory !== undefined &&
+    awaitResource(directory, 'the origin private file system', () => undefined).then(
+      () => true,
+      (error: unknown) => !(error instanceof DOMException && error.name === 'SecurityError'),
+    )
+  );
+}
+
 async function openConnection(name: string, maxLockAttempts: number): Promise<Connection> {
   let releaseLock;
   for (let attempt = 1; !(releaseLock = await tryAcquireLock(`epochsync:${name}`)); attempt++) {
@@ -61,10 +76,7 @@ async function openConnection(name: string, maxLockAttempts: number): Promise<Co
   let database: IDBDatabase | undefined;
   try {
     database = await openDatabase(name);
-    // WebKitGTK has no origin private file system.
-    const markers = getStorageManager()?.getDirectory
-      ? new MarkerWorker()
-      : await startSession(database);
+    const markers = (await hasFileSystem()) ? new MarkerWorker() : await startSession(database);
     return {
       database,
       markers,

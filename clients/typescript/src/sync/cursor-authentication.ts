@@ -22,9 +22,19 @@ export async function pullRemovals(attempt: Attempt, team: string): Promise<void
     }
     const pullAfter = (start: string): AsyncGenerator<Page[]> =>
       readRemovalPage(attempt, team, start, { user, device });
-    await new PageWriter(attempt, team, cursor, requestMillis, [])
-      .storeBatches(pullAfter(cursor), pullAfter)
-      .next();
+    const writer = new PageWriter(attempt, team, cursor, requestMillis, []);
+    for await (const results of writer.storeBatches(pullAfter(cursor), pullAfter)) {
+      if (
+        results.some(({ outcome }) =>
+          outcome.notices.some(({ reason }) => reason === 'device_revoked'),
+        )
+      ) {
+        // It has no token to replay a write.
+        await attempt.database.transactOrDefer(({ writes }) =>
+          writes.eraseTextWithoutToken(writes.listUnconfirmed()),
+        );
+      }
+    }
     previousCursor = cursor;
   }
 }

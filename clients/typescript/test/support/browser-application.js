@@ -80,6 +80,24 @@ const application = {
     const store = await openIndexedDbStore('cached-marker');
     return store.removalMarker.read().finally(() => Promise.all([store.close(), cached.close()]));
   },
+  /** Returns the marker of a reopened store whose page and workers may not use the origin private file system. */
+  readMarkerWithoutFileSystem: async () => {
+    const { Worker } = globalThis;
+    const refuseAccess = () => Promise.reject(new DOMException('private window', 'SecurityError'));
+    const storage = { value: { getDirectory: refuseAccess }, configurable: true };
+    Object.defineProperty(navigator, 'storage', storage);
+    globalThis.Worker = undefined;
+    try {
+      let store = await openIndexedDbStore('private');
+      await store.removalMarker.write(false);
+      await store.close();
+      store = await openIndexedDbStore('private');
+      return await store.removalMarker.read().finally(() => store.close());
+    } finally {
+      delete navigator.storage;
+      globalThis.Worker = Worker;
+    }
+  },
   inspectDump: async (name, dump) => {
     await restoreIndexedDb(name, dump);
     return inspectStore(await openIndexedDbStore(name));

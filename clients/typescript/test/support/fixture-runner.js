@@ -34,9 +34,13 @@ export function formatRecords(records) {
   );
 }
 
-/** Runs `steps` on the store that `openStore` opens. Returns `{stepIndex, actual, expected}` for each check. */
-export async function runFixture(steps, openStore) {
-  const runner = new FixtureRunner(openStore);
+/**
+ * Runs `steps` on the store that `openStore` opens. Returns `{stepIndex, actual, expected}` for each check.
+ *
+ * @param hasText searches the store's files. Without it, the store's rows are searched.
+ */
+export async function runFixture(steps, openStore, hasText) {
+  const runner = new FixtureRunner(openStore, hasText);
   await runner.openDatabase();
   try {
     const checks = [];
@@ -68,7 +72,8 @@ class FixtureRunner {
   namesByKey = new Map();
   formsByName = new Map();
 
-  constructor(openStore) {
+  constructor(openStore, hasText = (text) => this.hasRowWithText(text)) {
+    this.hasText = hasText;
     this.openStore = openStore;
   }
 
@@ -80,8 +85,13 @@ class FixtureRunner {
       maxOfflineDurationMillis: MAX_OFFLINE_DURATION_MILLIS,
       storeTimeoutMillis: 60_000,
     };
-    this.database = new LocalDatabase(await this.openStore(), policy, new Listeners());
+    this.store = await this.openStore();
+    this.database = new LocalDatabase(this.store, policy, new Listeners());
     await this.database.open();
+  }
+
+  async hasRowWithText(text) {
+    return [...(await this.store.readMetadata()).values()].some((row) => row.includes(text));
   }
 
   /** Yields pairs of an actual and an expected value. */
@@ -214,7 +224,20 @@ class FixtureRunner {
     );
   }
 
-  async *compareState({ cursors = {}, patients = {}, heldWrites = {}, writes, isErasurePending }) {
+  async *compareState({
+    cursors = {},
+    patients = {},
+    heldWrites = {},
+    storedTexts = {},
+    writes,
+    isErasurePending,
+  }) {
+    for (const [text, isStored] of Object.entries(storedTexts)) {
+      yield [
+        [text, await this.hasText(text)],
+        [text, isStored],
+      ];
+    }
     if (isErasurePending !== undefined) {
       yield [
         await this.database.read((state) => state.writes.hasUncheckedText()),

@@ -24,7 +24,7 @@ export function listFiles(path) {
   return readdirSync(dirname(path)).map((name) => join(dirname(path), name));
 }
 
-function hasText(path, text) {
+export function hasText(path, text) {
   return listFiles(path).some((file) => readFileSync(file).includes(text));
 }
 
@@ -248,6 +248,78 @@ export function defineSqliteTests(openStore) {
 
       assert.deepEqual([store.isErasureComplete(), hasText(path, text)], [true, false], text);
     }
+  });
+
+  it('confirms only without the text of erased or uncommitted rows, across kills and full disks', async (context) => {
+    let seed = 1;
+    const getRandom = (bound) => (seed = (seed * 48_271) % 0x7fffffff) % bound;
+    const [storedKeys, absentKeys] = [[], []];
+    let [path, store, crashPath, fault] = [createPath()];
+    const saveCrashImage = () =>
+      cpSync(dirname(path), dirname((crashPath = createPath())), { recursive: true });
+    const reopenStore = async () => {
+      store = await openStore(path);
+      // A small cache spills an uncommitted transaction into the log.
+      store.driver.executeScript('PRAGMA cache_size = 10');
+      const error = createFullDiskError(store.driver);
+      for (const name of ['writeBatch', 'runRewriteStep']) {
+        const method = store.tables[name].bind(store.tables);
+        store.tables[name] = (argument) => {
+          method(argument);
+          if (fault?.(name)) {
+            saveCrashImage();
+            throw error;
+          }
+        };
+      }
+    };
+    const storeRow = (key, byteCount) => {
+      const batch = createBatch([key], Buffer.alloc(byteCount, `<${key}>`));
+      batch.metadata.set(key, `<${key}>`.repeat(1 + getRandom(300)));
+      return store.commit(batch);
+    };
+    const findTexts = (keys) => {
+      const contents = listFiles(path).map((file) => readFileSync(file));
+      return keys.filter((key) => contents.some((content) => content.includes(`<${key}>`)));
+    };
+    await reopenStore();
+    context.after(() => store.close());
+    for (let step = 0; step < 120; step++) {
+      const key = `row ${step} of the history`;
+      const action = getRandom(storedKeys.length < 3 ? 1 : 5);
+      crashPath = undefined;
+      if (action < 2) {
+        await storeRow(key, 1 << (5 + getRandom(13)));
+        storedKeys.push(key);
+      } else if (action < 4) {
+        const isDiskFull = getRandom(2) === 0;
+        fault = (name) => isDiskFull && name === 'runRewriteStep';
+        absentKeys.push(...storedKeys.splice(getRandom(storedKeys.length), 1));
+        await eraseRow(store, absentKeys.at(-1));
+      } else {
+        fault = (name) => name === 'writeBatch';
+        await assert.rejects(storeRow(key, 100_000 + getRandom(200_000)));
+        absentKeys.push(key);
+      }
+      fault = undefined;
+      if (crashPath && getRandom(2) === 0) {
+        await store.close();
+        path = crashPath;
+        await reopenStore();
+      }
+      store.nextMaintenanceMillis = getRandom(2) === 0 ? 0 : Infinity;
+      await store.commit(new WriteBatch());
+      if (store.isErasureComplete()) {
+        assert.deepEqual(findTexts(absentKeys), [], `step ${step}`);
+      }
+    }
+    store.nextMaintenanceMillis = 0;
+    await store.commit(new WriteBatch());
+
+    assert.deepEqual(
+      [store.isErasureComplete(), findTexts(absentKeys), findTexts(storedKeys)],
+      [true, [], storedKeys],
+    );
   });
 
   it('confirms nothing while the log has the text of a failed commit', async (context) => {

@@ -79,6 +79,16 @@ final class PageProcessor {
     }
   }
 
+  /**
+   * Erases the writes of a device that the stored {@code page} revokes, because it has no token to
+   * replay one.
+   */
+  void finishTokenlessPage(Page page) {
+    if (page.events().contains(new Event.RemoveTeam(Event.RemoveReason.DEVICE_REVOKED))) {
+      writeQueue.eraseTextWithoutToken(writeQueue.listUnconfirmedWrites());
+    }
+  }
+
   /** Hides what {@code page} removes, without storing anything. */
   void hideRemovals(String team, Page page) {
     Effects effects = collectEffects(team, page);
@@ -173,7 +183,7 @@ final class PageProcessor {
       } else if (event instanceof Event.RemoveTeam removal) {
         writeQueue.recordTeamRemoval(team);
         if (removal.reason() == Event.RemoveReason.DEVICE_REVOKED) {
-          writeQueue.eraseTextOfRevokedDevice();
+          writeQueue.expireWritesOfRevokedDevice();
         }
       }
     }

@@ -7,6 +7,7 @@ import io.epochsync.client.wire.Problem;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -62,6 +63,10 @@ final class SyncEngine implements RequestLoop.Observer {
   private final Map<String, TeamPuller> pullers = new TreeMap<>();
   private final Map<String, TeamUploader> uploaders = new TreeMap<>();
   private final List<Sync> syncs = new ArrayList<>();
+
+  /** The finished syncs whose futures wait for the listeners. */
+  private final Set<Sync> finishedSyncs = new LinkedHashSet<>();
+
   private final List<SingleCall<?>> calls = new ArrayList<>();
   private long requiredDirectoryGeneration;
   private boolean hasDirectoryFailed;
@@ -163,8 +168,9 @@ final class SyncEngine implements RequestLoop.Observer {
     context.isFollowing = false;
     for (Sync sync : new ArrayList<>(syncs)) {
       finishSync(sync, new SyncException(reason, null));
-      startCompletion(sync);
     }
+    // No timer runs after a close, so a listener that waits for one of them would wait for ever.
+    new ArrayList<>(finishedSyncs).forEach(this::startCompletion);
     calls.forEach(call -> call.fail(reason));
     cancelRequests();
     maintenance.close();
@@ -320,6 +326,7 @@ final class SyncEngine implements RequestLoop.Observer {
 
   private void finishSync(Sync sync, @Nullable SyncException failure) {
     syncs.remove(sync);
+    finishedSyncs.add(sync);
     if (failure == null && !sync.future.isDone()) {
       context.lastSyncSuccessMillis = context.runtime.scheduler().getWallClockMillis();
     }
@@ -332,6 +339,7 @@ final class SyncEngine implements RequestLoop.Observer {
 
   private void startCompletion(Sync sync) {
     synchronized (context) {
+      finishedSyncs.remove(sync);
       Objects.requireNonNull(sync.timeoutTimer).cancel();
       context.runtime.scheduler().runCompletionTask(Objects.requireNonNull(sync.completion));
     }

@@ -249,6 +249,9 @@ final class TeamPuller extends RequestLoop {
     if (outcome instanceof PageOutcome.Applied) {
       recordProgress(page);
     } else if (outcome instanceof PageOutcome.TeamRemoved) {
+      if (isTokenless) {
+        pageProcessor.finishTokenlessPage(page);
+      }
       isAtHead = false;
       cancel();
     } else {

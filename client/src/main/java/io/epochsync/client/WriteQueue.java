@@ -271,11 +271,17 @@ final class WriteQueue {
     return !listUnconfirmedWrites().isEmpty();
   }
 
-  /** Erases the text that awaits a copy or the confirmation of a loss, in a page's transaction. */
-  void eraseTextOfRevokedDevice() {
+  /**
+   * Ends the retention of the writes without a copy, in a page's transaction. The next status call
+   * erases them, unless it shows that a restore has lost one.
+   */
+  void expireWritesOfRevokedDevice() {
     // A team that was never pulled has no cursor, so it gets no removal of its own.
     retainUndeliveredWrites(write -> true);
-    listUnconfirmedWrites().forEach(this::eraseOperations);
+    listUnconfirmedWrites().stream()
+        .filter(LocalWrite::isRetained)
+        .forEach(
+            write -> store.getWrites().putWrite(write.withReplay(write.replay().markRetained(0))));
   }
 
   /**

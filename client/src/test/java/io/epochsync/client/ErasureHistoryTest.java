@@ -147,6 +147,24 @@ final class ErasureHistoryTest {
   }
 
   @Test
+  void hidesPurgedRecordOfOversizedSegmentAndConfirmsNothingWithoutSpace() throws IOException {
+    Operation[] notes = new Operation[70];
+    Arrays.setAll(notes, index -> createNote("r" + index, 40_000));
+    client.applyPage("north", createPage("c", createState("p1", 1, notes)));
+    commitFault = () -> true;
+
+    assertThatThrownBy(
+            () -> client.applyPage("north", createPage("c", new Event.RemoveRecord("p1", "r2"))))
+        .isInstanceOf(StorageException.class);
+
+    assertThat(client.reader.readPatient("p1").records().keySet()).hasSize(69).doesNotContain("r2");
+    assertThat(client.processor.tryEraseRemovedData()).isFalse();
+    commitFault = () -> false;
+    assertThat(client.processor.tryEraseRemovedData()).isTrue();
+    assertThat(findText(List.of("r1", "r2"))).containsExactly("r1");
+  }
+
+  @Test
   void appliesSegmentsOfLargePatientInOrderAfterRewrite() {
     Operation[] notes = {createNote("r0", 40_000), createNote("purged", 1)};
     client.applyPage("north", createPage("c", createState("p1", 1, notes)));

@@ -21,8 +21,10 @@ import io.epochsync.protocol.MutationResult;
 import io.epochsync.protocol.Operation;
 import io.epochsync.protocol.Page;
 import io.epochsync.protocol.PushCodec;
+import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Base64;
@@ -60,6 +62,10 @@ final class FixtureTest {
   private final Map<String, String> namesByKey = new HashMap<>();
   private final Map<String, ViewVersion> formsByName = new HashMap<>();
   private OfflineClient client;
+
+  /** Is null for a store in memory. */
+  private Path storeDirectory;
+
   private long lastKeyMillis;
 
   static List<Path> listFixtures() throws IOException {
@@ -100,6 +106,7 @@ final class FixtureTest {
   @MethodSource("listFixtures")
   @Tag(TestDatabases.PLATFORM_TAG)
   void passesOnSqlite(Path fixture, @TempDir Path directory) throws IOException {
+    storeDirectory = directory;
     runFixture(fixture, () -> TestDatabases.openStorage(directory.resolve("client.db")));
   }
 
@@ -322,11 +329,38 @@ final class FixtureTest {
       assertThat(!client.processor.tryEraseRemovedData())
           .isEqualTo(expected.get("isErasurePending").asBoolean());
     }
+    for (Map.Entry<String, JsonNode> text : expected.path("storedTexts").properties()) {
+      assertThat(readStoredBytes().contains(text.getKey()))
+          .as(text.getKey())
+          .isEqualTo(text.getValue().asBoolean());
+    }
     if (expected.has("writes")) {
       assertSameJson(
           client.reader.listUnappliedWrites().stream().map(this::describeWrite).toList(),
           expected.get("writes"));
     }
+  }
+
+  /**
+   * Returns the files after a pending erasure, or else the writes, with a character for each byte.
+   */
+  private String readStoredBytes() throws IOException {
+    client.processor.eraseRemovedData();
+    StringBuilder content = new StringBuilder();
+    if (storeDirectory == null) {
+      client
+          .context
+          .storage
+          .load()
+          .writes()
+          .forEach(
+              write -> content.append(new String(write.encode(), StandardCharsets.ISO_8859_1)));
+    } else {
+      for (File file : storeDirectory.toFile().listFiles()) {
+        content.append(Files.readString(file.toPath(), StandardCharsets.ISO_8859_1));
+      }
+    }
+    return content.toString();
   }
 
   private ObjectNode describeName(LocalWrite write) {

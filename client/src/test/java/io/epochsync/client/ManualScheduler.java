@@ -30,6 +30,9 @@ final class ManualScheduler implements Scheduler {
   /** If not set, the platform has no uptime. */
   boolean hasUptime = true;
 
+  /** If set, no listener task runs, as behind a listener that waits. */
+  boolean blocksListeners;
+
   private int bootCount;
   private long uptimeOffsetMillis = 3_600_000;
   private boolean isClosed;
@@ -66,6 +69,13 @@ final class ManualScheduler implements Scheduler {
       nowMillis += TokenSource.TIMEOUT_MILLIS;
     } else {
       task.run();
+    }
+  }
+
+  @Override
+  public void runListenerTask(Runnable task) {
+    if (!blocksListeners) {
+      schedule(0, task);
     }
   }
 

@@ -116,6 +116,7 @@ final class ReplayTest extends ScriptedClientTest {
     transport.getOpen(TEAMS).respond(401, "{'code':'unauthenticated'}");
     assertThat(storage.load().writes()).hasSize(1);
 
+    transport.getOpen(PULL).respond(401, "{'code':'unauthenticated'}");
     transport
         .getOpen(PULL)
         .respond(createPage(null, new Event.RemoveTeam(Event.RemoveReason.DEVICE_REVOKED)));

@@ -406,4 +406,17 @@ final class SyncClientTest extends ScriptedClientTest {
     assertThat(client.listPatients("north")).containsExactly("p1", "p2");
     assertThat(client.getPatient("p2").orElseThrow().records()).containsOnlyKeys("chart");
   }
+
+  @Test
+  void closeCompletesFinishedSyncWhoseNotificationsAreBlocked() {
+    scheduler.blocksListeners = true;
+    CompletableFuture<Void> sync = startSync();
+    transport.getOpen(PULL).respond(createPage("c2"));
+    scheduler.advance(0);
+    assertThat(sync).isNotDone();
+
+    client.close();
+
+    assertSucceeded(sync);
+  }
 }
