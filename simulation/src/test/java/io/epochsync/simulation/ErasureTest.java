@@ -23,12 +23,14 @@ import io.epochsync.simulation.cluster.ClusterShape;
 import io.epochsync.simulation.cluster.SimulatedCluster;
 import io.epochsync.simulation.cluster.SimulatedNode;
 import io.epochsync.simulation.workload.Administrator;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -172,6 +174,58 @@ final class ErasureTest {
     if (pausesOtherNodes) {
       node.startProcess();
     }
+    fixture.awaitErasure(purge, SWEEP_TIMEOUT_MILLIS);
+    assertThat(fixture.findMarkers()).isEmpty();
+  }
+
+  @Test
+  void oldDiskCountsAgainstAPurgeThatWasErasedDuringALaterSweep() {
+    Fixture fixture = new Fixture(FOUR_NODES);
+    String purge = fixture.createAndPurgePatient();
+    SimulatedNode node = fixture.cluster.getNodes().get(2);
+    node.stopProcess();
+    fixture.awaitResult(node.getProcessExit());
+    SimulatedNode.Backup copy = node.createBackup();
+    node.startProcess();
+    fixture.scheduler.runFor(10_000);
+    List<byte[]> reports = new ArrayList<>();
+    AtomicInteger repeatedIndex = new AtomicInteger();
+    fixture
+        .cluster
+        .getNodes()
+        .getLast()
+        .restartWithResponseEditor(
+            RpcTypes.POLL_SWEEP,
+            report -> {
+              reports.add(report);
+              return repeatedIndex.get() < 0 ? report : reports.get(repeatedIndex.get());
+            });
+
+    // The last node reports the end of the first sweep only during the second, and nothing later.
+    fixture.callAdminService(service -> service.startErasureSweep(AdminCall.of("admin")));
+    fixture.scheduler.runFor(30_000);
+    assertThat(fixture.readStatus(purge).pendingReplicas()).containsExactly(3);
+    int completionIndex = reports.size() - 1;
+    fixture.importMarkedPatient("later");
+    String laterPurge = fixture.purgePatient("later");
+    fixture.callAdminService(service -> service.startErasureSweep(AdminCall.of("admin")));
+    fixture.scheduler.runFor(5_000);
+    repeatedIndex.set(completionIndex);
+    fixture.awaitErasure(purge, SWEEP_TIMEOUT_MILLIS);
+    assertThat(fixture.readStatus(laterPurge).purge().stage()).isEqualTo(Purge.Stage.SWEEPING);
+    fixture.scheduler.runFor(1_000);
+
+    node.restoreBackup(copy);
+    node.startProcess();
+    fixture.scheduler.runUntil(
+        "the node has replicas", 10_000, () -> !node.listReplicas().isEmpty());
+    setMaintenanceSuspended(List.of(node), true);
+    fixture.scheduler.runFor(10_000);
+
+    assertThat(scanNode(node)).contains("chart");
+    assertThat(fixture.readStatus(purge).pendingReplicas()).containsExactly(2);
+    setMaintenanceSuspended(List.of(node), false);
+    repeatedIndex.set(-1);
     fixture.awaitErasure(purge, SWEEP_TIMEOUT_MILLIS);
     assertThat(fixture.findMarkers()).isEmpty();
   }
@@ -386,7 +440,7 @@ final class ErasureTest {
           CompletableFuture.supplyAsync(call, replica.loop::execute).thenCompose(result -> result));
     }
 
-    private String purgePatient(String patient) {
+    String purgePatient(String patient) {
       return callAdminService(
           service ->
               service

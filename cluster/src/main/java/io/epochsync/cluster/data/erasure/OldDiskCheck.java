@@ -11,6 +11,7 @@ import io.epochsync.core.model.FeatureLevel;
 import io.epochsync.core.model.RecordCodec;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 /**
  * Finds a node whose disk is a copy from before the end of a sweep. Each node records the purges of
@@ -24,9 +25,19 @@ public record OldDiskCheck(PeerRpc rpc, ClusterView view) {
    * Expects that the node has recorded {@code baseCounts}.
    *
    * @param sweepId the sweep that has erased the further {@code purgeCounts} on every node, or
-   *     {@link Sweep#NO_ID}
+   *     {@link Sweep#NO_ID} if any sweep that covers them suffices
    */
-  record Request(List<Long> baseCounts, long sweepId, List<Long> purgeCounts) {}
+  record Request(List<Long> baseCounts, long sweepId, List<Long> purgeCounts) {
+    boolean isCoveredBy(ShardEraser.Report report) {
+      return sweepId != Sweep.NO_ID
+          ? sweepId == report.completedSweepId()
+          : IntStream.range(0, purgeCounts.size())
+              .allMatch(
+                  partition ->
+                      purgeCounts.get(partition)
+                          <= Math.max(baseCounts.get(partition), report.getPurgeCount(partition)));
+    }
+  }
 
   public void registerHandler() {
     rpc.registerHandler(
@@ -54,9 +65,9 @@ public record OldDiskCheck(PeerRpc rpc, ClusterView view) {
     return ShardEraser.pollNode(rpc, view.getLocalNode(), null)
         .thenCompose(
             report ->
-                (request.sweepId == Sweep.NO_ID || request.sweepId == report.completedSweepId())
+                request.isCoveredBy(report)
                     ? view.advanceErasedCounts(request.baseCounts, request.purgeCounts)
                     : Failures.createUnavailable(
-                        "node " + view.getLocalNode() + " repeats sweep " + request.sweepId));
+                        "node " + view.getLocalNode() + " repeats its erasure sweep"));
   }
 }

@@ -104,7 +104,10 @@ public final class SweepCoordinator {
   private boolean isFullSweepRequested;
   private boolean isClosed;
 
-  /** By partition, the number of erased purges that {@link #sweep} does not cover. */
+  /**
+   * By partition, the number of erased purges that every disk must have recorded during {@link
+   * #sweep}.
+   */
   private List<Long> baseCounts = List.of();
 
   /** The answers to the last poll, by node. */
@@ -392,16 +395,48 @@ public final class SweepCoordinator {
     }
     return confirmed.stream().allMatch(report -> report.completedSweepId() == current.id())
         ? finishSweep(current, nodes, confirmed)
-        : markAllErased(confirmed);
+        : finishEarlierSweeps(nodes, confirmed);
+  }
+
+  /**
+   * Marks the purges of the sweeps that the running one has replaced, once the disks have recorded
+   * them. With a known old disk, they count as erased only after the full sweep, which records
+   * them.
+   */
+  private CompletableFuture<Void> finishEarlierSweeps(
+      List<Integer> nodes, List<ShardEraser.Report> confirmed) {
+    List<Long> counts =
+        router.listPartitions().stream()
+            .map(
+                partition -> Math.max(baseCounts.get(partition), countErased(partition, confirmed)))
+            .toList();
+    if (counts.equals(baseCounts) || !oldDiskNodes.isEmpty()) {
+      return markAllErased(confirmed);
+    }
+    return recordOnAllDisks(nodes, new OldDiskCheck.Request(baseCounts, Sweep.NO_ID, counts))
+        .thenCompose(
+            isRecorded -> {
+              if (!isRecorded) {
+                return completedFuture(null);
+              }
+              baseCounts = counts;
+              return markAllErased(confirmed);
+            });
+  }
+
+  private CompletableFuture<Boolean> recordOnAllDisks(
+      List<Integer> nodes, OldDiskCheck.Request request) {
+    return Futures.callAll(nodes, node -> checkDisk(node, request).exceptionally(_ -> false))
+        .thenApply(results -> !results.contains(false));
   }
 
   private CompletableFuture<Void> finishSweep(
       Sweep current, List<Integer> nodes, List<ShardEraser.Report> confirmed) {
     var request = new OldDiskCheck.Request(baseCounts, current.id(), current.getPurgeCounts());
-    return Futures.callAll(nodes, node -> checkDisk(node, request).exceptionally(_ -> false))
+    return recordOnAllDisks(nodes, request)
         .thenCompose(
-            results -> {
-              if (results.contains(false)) {
+            isRecorded -> {
+              if (!isRecorded) {
                 return completedFuture(null);
               }
               return markAllErased(confirmed)
@@ -423,9 +458,12 @@ public final class SweepCoordinator {
         .thenAccept(_ -> {});
   }
 
+  private static long countErased(int partition, List<ShardEraser.Report> confirmed) {
+    return confirmed.stream().mapToLong(report -> report.getPurgeCount(partition)).min().orElse(0);
+  }
+
   private CompletableFuture<Void> markErased(int partition, List<ShardEraser.Report> confirmed) {
-    long purgeCount =
-        confirmed.stream().mapToLong(report -> report.getPurgeCount(partition)).min().orElse(0);
+    long purgeCount = countErased(partition, confirmed);
     if (purgeCount <= erasedPurgeCounts[partition]) {
       return completedFuture(null);
     }
