@@ -27,6 +27,20 @@ the recorder for 1.8 s in every 4 s. One run of 50 s each:
 | The old recorder, with 250 ms and no excuse, as in run 1 | 8,583 | 3, in 2 pages |
 | The kernel's counts, with no tolerance | 4,414 | 0 |
 
+## What the exact check finds
+
+One history each, of 30 to 70 s on three local nodes:
+
+| Fault | Pages | `fence` events |
+| --- | --- | --- |
+| 20 pauses of nodes, of up to 3 s | 26,305 | 0 |
+| 14 such pauses, and 6 kills of a lease watchdog | 18,533 | 0 |
+| A proxy that holds each part of a pull's response for 200 ms | 5,759 | 31 |
+| The same for 50 ms | 5,772 | 0 |
+| `no-fence-wait.patch`, and 20 pauses | 16,258 | 0 |
+
+The random load thus still misses a missing wait, presumably because its small pages are rarely half sent. The cases below force that race.
+
 ## Tests
 
 | Test | Without the protection |

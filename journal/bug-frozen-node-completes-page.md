@@ -53,8 +53,8 @@ each page that is read over a second after its build, which is usual on a slow l
 
 ## Cost
 
-One more JVM for each node. Each connection with record data costs a `sendmsg` and a `connect`, and each write two stores to shared memory.
-The effect on a storm was not measured. While a killed watchdog restarts, responses with record data are reset.
+One more JVM for each node, with 50 MiB resident and 0.3% of a core in a storm of 200 tablets, which had no needless reset. Each connection with record data costs a `sendmsg` and a `connect`, and each write two stores to shared memory.
+The effect on a full storm was not measured. While a killed watchdog restarts, responses with record data are reset.
 
 ## Tests
 
