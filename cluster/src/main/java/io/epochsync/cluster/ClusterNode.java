@@ -20,6 +20,7 @@ import io.epochsync.cluster.control.state.InconsistencyRecord;
 import io.epochsync.cluster.control.state.OriginRecord;
 import io.epochsync.cluster.control.state.StateCache;
 import io.epochsync.consensus.runtime.EventLoop;
+import io.epochsync.consensus.runtime.FailureLog;
 import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ErrorCode;
@@ -43,6 +44,7 @@ public final class ClusterNode {
   private final EventLoop loop;
   private final DataPlane.Factory dataPlaneFactory;
   private final ReadinessMonitor readiness;
+  private final FailureLog declarationFailures;
   private final CompletableFuture<Void> stopRequest = new CompletableFuture<>();
   private final CompletableFuture<Void> stopCompletion = new CompletableFuture<>();
   private final CompletableFuture<Void> copyDecision = new CompletableFuture<>();
@@ -58,6 +60,7 @@ public final class ClusterNode {
     this.dataPlaneFactory = dataPlaneFactory;
     loop = runtime.getMainLoop();
     readiness = new ReadinessMonitor(loop, config.nodeId());
+    declarationFailures = new FailureLog(loop, "The declaration of the restore");
   }
 
   /**
@@ -191,7 +194,12 @@ public final class ClusterNode {
                   .declareRestore(AdminCall.of("node-" + config.nodeId()), name);
       var _ =
           attempt.whenComplete(
-              (_, _) -> loop.schedule(DECLARATION_RETRY_MILLIS, () -> attemptDeclaration(name)));
+              (_, failure) -> {
+                if (failure != null) {
+                  declarationFailures.recordFailure(failure);
+                }
+                loop.schedule(DECLARATION_RETRY_MILLIS, () -> attemptDeclaration(name));
+              });
     }
   }
 
