@@ -1,6 +1,6 @@
 # The holds of one push exceeded a log entry
 
-Found by reading, by a developer (a model). Three writes without `after` that each depend on 35,000 held writes need an entry of 14 MB.
+Found by reading, by a developer (a model). Three writes without `after` that each depend on 40,000 held writes need an entry above 12 MiB.
 
 - **Cause.** The fix of [T59](bug-decisions-above-entry-limit.md) limited the dependencies of each hold, but not those of a push.
 - **Fix.** `PushDecider` skips a hold that takes the push's dependencies above 6 MiB, and it is routed again. Any other command, request or

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -137,6 +138,31 @@ final class CopyAdmissionTest {
 
     setSpareBytes(SPACE_FOR_ONE_WRITE, scenario.cluster.getNodes());
     scenario.awaitResult(assignment);
+  }
+
+  @Test
+  void releaseThatWaitsForAHandoffAddsNoLogEntries() {
+    assertApplied("single", Operation.create("photo", createPhoto(900_000)));
+    pushOperation("single", Operation.update("missing"));
+    setSpareBytes(0, scenario.cluster.getNodes());
+    List<String> teams = Stream.concat(Stream.of("north"), TEAMS.stream()).toList();
+    var _ = scenario.administrator.assignPatient("single", teams);
+    scenario.scheduler.runFor(1_000);
+    long appliedIndex = getAppliedIndex();
+
+    assertThatThrownBy(() -> releaseWrite("single", "missing")).hasMessageContaining("is moving");
+
+    assertThat(getAppliedIndex() - appliedIndex).isLessThan(20);
+  }
+
+  private long getAppliedIndex() {
+    return scenario
+        .awaitResult(scenario.leader.getProcess().getClusterService().getStatus())
+        .partitions()
+        .getFirst()
+        .replicas()
+        .getFirst()
+        .appliedIndex();
   }
 
   private void setSpareBytes(long byteCount, List<SimulatedNode> nodes) {

@@ -192,7 +192,7 @@ final class LargeReviewTest {
   void holdsWithManyImplicitDependenciesTakeSeparateEntries() {
     List<Operation> updates =
         Stream.of("a", "b", "c").map(record -> Operation.update(record)).toList();
-    for (int start = 0; start < 35_000; start += 5_000) {
+    for (int start = 0; start < 40_000; start += 5_000) {
       pushMutations(
           IntStream.range(start, start + 5_000)
               .mapToObj(
