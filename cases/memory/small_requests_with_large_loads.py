@@ -38,6 +38,20 @@ def check_deletes():
         assert_equal(conflicts, records, "the records with conflicts")
 
 
+def check_release():
+    with create_cluster(2) as cluster:
+        token = cluster.create_teams(["north"], "nurse")
+        cluster.assign_patients({"p1": ["north"]})
+        fields = {f"{index:x}": 1 for index in range(95_000)}
+        keys = []
+        for index in range(36):
+            write = create_mutation("p1", f"r{index}", fields, needsReview=True)
+            cluster.push_until_final(token, [write])
+            keys.append(write["key"])
+        call_admin(cluster, "POST", "patients/p1/held/release", {"keys": keys})
+        assert_equal([len(record) for record in cluster.get_records("p1").values()], [95_000] * 36, "the field counts")
+
+
 def check_held_writes():
     with create_cluster(16) as cluster:
         teams = [f"t{index}" for index in range(6)]
@@ -80,6 +94,7 @@ def check_purge_listings():
 run_scenarios(
     {
         "one write deletes records with 2 million unseen fields": check_deletes,
+        "a release of 3.4 million fields": check_release,
         "concurrent calls on patients with 100,000 held writes": check_held_writes,
         "concurrent listings of purges with 10,000 records": check_purge_listings,
     }

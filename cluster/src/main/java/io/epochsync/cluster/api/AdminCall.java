@@ -44,6 +44,11 @@ public record AdminCall(
         : new AdminCall(actor, key + "/" + index, fingerprint, expiresAtMillis, isAbandoned);
   }
 
+  /** Returns whether the call has a key from {@link #createPart}. */
+  public boolean isPart() {
+    return key != null && key.contains("/");
+  }
+
   /** Returns a hash of the actor and the key, or a random number if there is no key. */
   public long createId(Hashes hashes, EventLoop loop) {
     return key == null

@@ -67,6 +67,10 @@ public final class CallLedger extends Persistent {
     this.changes = changes;
   }
 
+  public int getCallCount() {
+    return callsById.size();
+  }
+
   public @Nullable Call findCall(long id) {
     return callsById.get(id);
   }

@@ -67,10 +67,18 @@ public record ReleasePlan(
     }
   }
 
+  /** The steps of a plan, and the {@code draft} of {@code records} after them. */
+  record Trial(List<Step> steps, Set<String> records, RecordDraft draft) {}
+
   /** Plans the groups of those {@code keys} that are held. It can miss. */
   public static ReleasePlan create(PatientImage image, List<String> keys, Hashes hashes) {
     HeldGroups groups = new HeldGroups(image.getLedger());
-    return create(image, groups, groups.listGroups(keys), hashes);
+    Trial trial = tryWrites(image, groups, groups.listGroups(keys), hashes);
+    return new ReleasePlan(
+        trial.steps,
+        trial.records,
+        image.encodeRecords(trial.records),
+        trial.draft.encodeRecords());
   }
 
   /**
@@ -110,7 +118,7 @@ public record ReleasePlan(
       List<String> part = parts.pop().stream().filter(key -> !visitedKeys.contains(key)).toList();
       List<HeldMutation> writes = groups.listGroups(part);
       if (countWriteInputBytes(image, writes) <= maxBytes) {
-        create(image, groups, writes, hashes).steps.forEach(visitor);
+        tryWrites(image, groups, writes, hashes).steps.forEach(visitor);
         image.unloadPages();
       } else if (part.size() > 1) {
         parts.push(part.subList(part.size() / 2, part.size()));
@@ -122,7 +130,7 @@ public record ReleasePlan(
   }
 
   /** Plans {@code writes}, which are whole {@code groups} in order. It can miss. */
-  static ReleasePlan create(
+  static Trial tryWrites(
       PatientImage image, HeldGroups groups, List<HeldMutation> writes, Hashes hashes) {
     Set<String> records = new TreeSet<>();
     Set<String> sourceKeys = new TreeSet<>();
@@ -134,10 +142,10 @@ public record ReleasePlan(
     List<HeldMutation> loaded =
         image.readHeldMutations(writes.stream().map(held -> held.write().key()).toList());
     Planner planner = new Planner(image, new RecordDraft(image, records, hashes), hashes);
-    Operations current = planner.draft.encodeRecords();
+
     List<Step> steps = new ArrayList<>();
     loaded.forEach(held -> steps.add(planner.planStep(held, groups.getBasis(held))));
-    return new ReleasePlan(steps, records, current, planner.draft.encodeRecords());
+    return new Trial(steps, records, planner.draft);
   }
 
   /** Returns the records that {@code held} writes, or that it needs to be unchanged. */

@@ -175,12 +175,16 @@ public final class ReviewDecider {
 
   /** Adds all of {@code releases} to the steps, or none if they exceed a size limit. */
   public void addReleases(List<ReviewStep.Release> releases) {
-    String exceededLimit =
+    addReleases(
+        releases,
         image.findExceededLimit(
             Operations.encode(
                 releases.stream()
                     .flatMap(release -> release.operations().decode().stream())
-                    .toList()));
+                    .toList())));
+  }
+
+  private void addReleases(List<ReviewStep.Release> releases, @Nullable String exceededLimit) {
     long version = image.getVersion();
     for (ReviewStep.Release release : releases) {
       setOutcome(
@@ -242,7 +246,7 @@ public final class ReviewDecider {
     String exceededLimit =
         ReleasePlan.findExceededLimit(
             ReleasePlan.countWriteInputBytes(image, writes), config.maxReviewBytes());
-    List<ReleasePlan.Step> plan = List.of();
+    ReleasePlan.Trial trial = null;
     if (!missingKeys.isEmpty()) {
       setOutcome(review.keys().getFirst(), new WriteOutcome.Incomplete(missingKeys));
     } else if (exceededLimit != null) {
@@ -250,8 +254,8 @@ public final class ReviewDecider {
           writes.getFirst().write().key(),
           new WriteOutcome.Decided(MutationResult.refused(Reason.TOO_LARGE, exceededLimit)));
     } else {
-      plan = ReleasePlan.create(image, groups, writes, config.hashes()).steps();
-      addRefusals(plan, review);
+      trial = ReleasePlan.tryWrites(image, groups, writes, config.hashes());
+      addRefusals(trial.steps(), review);
     }
     boolean isRefused =
         !outcomes.isEmpty()
@@ -259,13 +263,18 @@ public final class ReviewDecider {
             || !keys.stream().allMatch(key -> isUndecided(key) || hasOutcome(key, isCopy, null));
     List<HeldMutation> namedWrites =
         writes.stream().filter(held -> keys.contains(held.write().key())).toList();
-    if (admitCall(review.callId(), namedWrites, isRefused) && !plan.isEmpty()) {
+    if (admitCall(review.callId(), namedWrites, isRefused)
+        && trial != null
+        && !trial
+            .steps()
+            .isEmpty()) { // A SizeCheck would need an object for each field of all the writes.
       addReleases(
-          plan.stream()
+          trial.steps().stream()
               .map(
                   step ->
                       createRelease(step.held(), step.operations(), step.isCopy(), review.actor()))
-              .toList());
+              .toList(),
+          trial.draft().findExceededLimit(image));
     }
   }
 

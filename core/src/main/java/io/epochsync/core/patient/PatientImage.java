@@ -10,6 +10,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -212,12 +213,19 @@ public final class PatientImage {
   /** Returns which size limit applying {@code operations} would exceed, or null if none. */
   public @Nullable String findExceededLimit(Operations operations) {
     loadRecords(operations.listRecords());
-    SizeCheck check = new SizeCheck(operations, this::getRecord);
-    if (check.findExceededLimit(records.getBytesBound()) == null) {
+    return runSizeCheck(new SizeCheck(operations, this::getRecord)::findExceededLimit);
+  }
+
+  /**
+   * Returns the result of {@code check} for the size of the records, which it measures only if
+   * their bound fails.
+   */
+  @Nullable String runSizeCheck(LongFunction<@Nullable String> check) {
+    if (check.apply(records.getBytesBound()) == null) {
       return null;
     }
     loadPages(() -> records.listSizeLoads());
-    return check.findExceededLimit(records.getBytesBound());
+    return check.apply(records.getBytesBound());
   }
 
   /** Loads the pages of {@code keys}, with one miss instead of one for each page. */

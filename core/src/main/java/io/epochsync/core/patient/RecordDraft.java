@@ -8,12 +8,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BinaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** A copy of some records of a patient, on which writes can be tried. Not thread-safe. */
 public final class RecordDraft {
   private final RecordRange range;
   private final long unstampedVersionBound;
   private final Hashes hashes;
+  private final long initialBytes;
   private long version;
 
   /** Copies {@code recordIds} from {@code image}. It can miss. */
@@ -24,6 +26,7 @@ public final class RecordDraft {
     range = RecordRange.decode(new ByteReader(encoded), PatientImage.Scope.RECORDS_AND_LEDGER);
     unstampedVersionBound = image.getUnstampedVersionBound();
     version = image.getVersion();
+    initialBytes = range.byteCount;
   }
 
   public long getVersion() {
@@ -82,6 +85,18 @@ public final class RecordDraft {
           hashes);
     }
     return Operations.encode(applied);
+  }
+
+  /**
+   * Returns which size limit {@code image} would exceed with the writes so far, or null. It can
+   * miss.
+   */
+  public @Nullable String findExceededLimit(PatientImage image) {
+    int recordBytes =
+        range.records.values().stream().mapToInt(RecordState::getByteCount).max().orElse(0);
+    return image.runSizeCheck(
+        patientBytes ->
+            SizeCheck.describeExcess(recordBytes, patientBytes + range.byteCount - initialBytes));
   }
 
   /** Returns a {@code CREATE} operation for each live record. */

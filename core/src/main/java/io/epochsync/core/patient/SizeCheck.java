@@ -66,13 +66,18 @@ public final class SizeCheck {
   @Nullable String findExceededLimit(long currentBytes) {
     int recordBytes =
         records.values().stream().mapToInt(record -> record.byteCount).max().orElse(0);
+    return describeExcess(recordBytes, currentBytes + addedBytes);
+  }
+
+  /** Returns which limit the largest record or the patient exceeds, or null if none. */
+  static @Nullable String describeExcess(int recordBytes, long patientBytes) {
     if (recordBytes > Limits.MAX_RECORD_BYTES) {
       return "a record would have "
           + recordBytes
           + " bytes; the limit is "
           + Limits.MAX_RECORD_BYTES;
     }
-    long patientBytes = currentBytes + addedBytes;
+
     return patientBytes > Limits.MAX_PATIENT_BYTES
         ? "the patient would have "
             + patientBytes

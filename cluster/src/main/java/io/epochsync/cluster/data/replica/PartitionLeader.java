@@ -23,6 +23,7 @@ import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.command.Command;
 import io.epochsync.core.command.CommandResult;
 import io.epochsync.core.model.PartitionTable;
+import io.epochsync.protocol.ApiException;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -42,10 +43,13 @@ public final class PartitionLeader {
           RpcTypes.EXECUTE_COMMAND_BEFORE,
           ExpiringCommand.class,
           CommandResult.class,
-          (target, request) -> target.getLeadership().execute(request.command, request.deadline));
+          (target, request) -> target.getLeadership().executeBefore(request));
 
-  /** A command that must not enter the log after {@code deadline}. */
-  public record ExpiringCommand(Command command, CommandDeadline deadline) {}
+  /**
+   * A command that must not enter the log after {@code deadline}. {@code isPart} is that of its
+   * call.
+   */
+  public record ExpiringCommand(Command command, CommandDeadline deadline, boolean isPart) {}
 
   public final CommandQueue commands;
   public final RunningPushes pushes;
@@ -58,6 +62,7 @@ public final class PartitionLeader {
   public final @Nullable SweepCoordinator sweeps;
 
   private final PartitionReplica replica;
+  private final CallKeyLimit callKeys;
 
   public PartitionLeader(
       EventLoop loop,
@@ -79,6 +84,7 @@ public final class PartitionLeader {
     commands =
         new CommandQueue(
             loop, view, bulkWrites, heldWriteQuota, shortages, this::awaitCopies, replica);
+    callKeys = new CallKeyLimit(loop, config, replicas, replica, commands);
     pushes = new RunningPushes(loop, this::executePush);
     shipper = new OutboxShipper(loop, view, router, outboxBatches, replica.store, commands);
     sequences = new SequenceCheck(loop, view, router, replica, shipper);
@@ -129,6 +135,7 @@ public final class PartitionLeader {
     sequences.close();
     handoffs.close(failure);
     leases.close();
+    callKeys.close();
     access.close(failure);
     if (sweeps != null) {
       sweeps.close();
@@ -163,6 +170,13 @@ public final class PartitionLeader {
                   ? awaitMirrors(commands.commitPush(push, bulkWeight, deadline), senderPartition)
                   : completedFuture(result);
             });
+  }
+
+  private CompletableFuture<CommandResult> executeBefore(ExpiringCommand request) {
+    ApiException refusal = callKeys.findRefusal(request.command, request.isPart);
+    return refusal == null
+        ? execute(request.command, request.deadline)
+        : CompletableFuture.failedFuture(refusal);
   }
 
   private CompletableFuture<CommandResult> execute(Command command, CommandDeadline deadline) {

@@ -1,0 +1,50 @@
+package io.epochsync.simulation;
+
+import static org.assertj.core.api.Assertions.assertThatNoException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.epochsync.cluster.api.AdminCall;
+import io.epochsync.simulation.cluster.ClusterShape;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** The heap has space for about 7,000 idempotency keys. */
+final class CallKeyLimitTest {
+  private static final int PART_COUNT = 500;
+  private static final String REFUSAL =
+      "idempotency keys, and the heap of its leader permits no more";
+
+  private final Scenario scenario =
+      new Scenario(new ClusterShape(3, 1, 3, 1 << 20, 4 << 20, Long.MAX_VALUE, 300_000));
+
+  @Test
+  void partsOfBatchesAreRefusedUntilKeysExpireWhileRepeatsAndSingleCallsContinue() {
+    for (int batch = 0; batch < 7; batch++) {
+      AdminCall call = createCall("batch" + batch);
+      scenario.awaitResult(
+          CompletableFuture.allOf(
+              IntStream.range(0, PART_COUNT)
+                  .mapToObj(index -> reserveKey(call.createPart(index)).exceptionally(_ -> null))
+                  .toArray(CompletableFuture<?>[]::new)));
+    }
+    AdminCall excess = createCall("excess").createPart(0);
+
+    assertThatThrownBy(() -> scenario.awaitResult(reserveKey(excess)))
+        .hasMessageContaining(REFUSAL);
+    scenario.awaitResult(reserveKey(createCall("batch0").createPart(0)));
+    scenario.awaitResult(reserveKey(createCall("revoke")));
+
+    scenario.scheduler.runFor(16 * 60_000);
+    assertThatNoException().isThrownBy(() -> scenario.awaitResult(reserveKey(excess)));
+  }
+
+  private CompletableFuture<Void> reserveKey(AdminCall call) {
+    return scenario.cluster.callNode(
+        scenario.leader, process -> process.getAdminService().reserveKey(call));
+  }
+
+  private static AdminCall createCall(String key) {
+    return new AdminCall("admin", key, 0, AdminCall.NO_EXPIRY, () -> false);
+  }
+}
