@@ -8,6 +8,10 @@ Found by an independent tester (a model). Pushes had filled one follower's disk 
 
 **Rejected.** A limit of 128 MiB, which the missed entries of the case exceeded. Refusing pushes as soon as one follower lacks disk. Only that bounds the missed entries, but one fault would then stop all writes.
 
+**Why the rest stays open.** Raft needs the follower to store every missed entry before it acknowledges a revoke, and 400 MB do not fit into 300 MiB. So
+the missed entries must be bounded, which is the rejected refusal, or the follower must vote with only the end of the log. Then no replica but the leader has the whole
+log, and its loss needs a new kind of recovery. That was not built.
+
 **Test.** `DiskFaultTest.followerThatIsLowOnSpaceUsesItsReserveOnlyForAMajority`. `cases/operations/full_follower_with_large_backlog` shows the open part, and is expected to fail.
 
 **Cost.** One more flag in a heartbeat's response. A required node stops new data of other partitions down to 32 MiB.

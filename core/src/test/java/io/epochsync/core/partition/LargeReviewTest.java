@@ -70,6 +70,34 @@ final class LargeReviewTest {
   }
 
   @Test
+  void releaseThatExceedsTheSizeOfARecordIsRefused() {
+    for (String field : List.of("a", "b", "c", "d", "e")) {
+      var photo =
+          Operation.update("missing", TestCluster.createField(field, "x".repeat(1_000_000)));
+      pushMutations(List.of(PatientFixture.createDependent(field, 0, List.of(), photo)));
+    }
+
+    var outcome =
+        (WriteOutcome.Decided)
+            decideWrites(Action.RELEASE, List.of("a", "b", "c", "d", "e")).getFirst();
+
+    assertThat(outcome.result().detail()).startsWith("a record would have 5000012 bytes");
+  }
+
+  @Test
+  void releaseThatExceedsTheSizeOfThePatientIsRefused() {
+    List<String> keys = holdPhotoGroup("a", 3);
+    for (int index = 0; index < 65; index++) {
+      cluster.writeRecords(NORTH, "p1", Operation.create("z" + index, PHOTO));
+    }
+    leader.writeCheckpoint();
+
+    var outcome = (WriteOutcome.Decided) decideWrites(Action.RELEASE, keys).getFirst();
+
+    assertThat(outcome.result().detail()).startsWith("the patient would have 68000");
+  }
+
+  @Test
   void manySmallRecordsCountByTheirDecodedSize() {
     List<String> keys = List.of("a", "b", "c", "d");
     for (String key : keys) {
