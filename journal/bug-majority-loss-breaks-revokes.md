@@ -31,4 +31,4 @@ If the peer is unreachable for those 3 s, the leader serves until it answers. A 
 ## Cost
 
 Each election makes one call to every other partition, and a term's first message to a partition waits for it. A restart while another partition is down takes up to 3 s longer.
-The recovery from such a loss is a restore. Format: one record type of the controller. Speed was not measured.
+The recovery from such a loss is a restore. Format: one record type of the controller. A full start makes a call for each pair of partitions: one node with 1,024 partitions used about 13 CPU-seconds in the 25 s after it was ready, in one run on a loaded machine.

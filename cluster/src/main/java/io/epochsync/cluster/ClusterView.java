@@ -2,6 +2,7 @@ package io.epochsync.cluster;
 
 import io.epochsync.cluster.control.state.HistoryLoss;
 import io.epochsync.cluster.control.state.HistoryRecord;
+import io.epochsync.cluster.control.state.InconsistencyRecord;
 import io.epochsync.consensus.UnavailableException;
 import io.epochsync.core.cursor.CursorKey;
 import io.epochsync.core.model.TeamRef;
@@ -32,6 +33,9 @@ public interface ClusterView {
 
   /** Returns the declared restores, and whether the cluster is closed to tablets. */
   HistoryRecord getHistory();
+
+  /** Returns null unless partitions are known to disagree. */
+  @Nullable InconsistencyRecord findInconsistency();
 
   /** Closes the cluster. Completes when every reachable node refuses tablets, and never fails. */
   CompletableFuture<Void> reportLoss(HistoryLoss loss);

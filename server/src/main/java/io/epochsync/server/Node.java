@@ -97,7 +97,7 @@ public final class Node implements AutoCloseable {
     }
   }
 
-  /** Runs before the node serves a request, so no later start repeats a finished check. */
+  /** After a failure, the next start repeats the check for copied files. */
   private static void renewMarker(CopyMarker marker) {
     try {
       marker.renewMarker();

@@ -33,7 +33,8 @@ final class UndeclaredRestoreIT {
       String audit = startBackup(shell, admin);
       String data = cluster.getDataDirectory(0).toString();
       cluster.killNode(0);
-      shell.runScript("cp -a " + data + " copy");
+      // As in a snapshot of a block device, the node cannot tell that its files are copies.
+      shell.runScript("cp -a " + data + " copy && rm copy/created-*");
       cluster.restartNode(0);
       admin.runSuccessfully("purge patient p1");
       Conditions.waitUntil(

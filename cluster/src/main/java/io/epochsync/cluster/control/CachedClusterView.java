@@ -13,6 +13,7 @@ import io.epochsync.cluster.control.state.DetectedLosses;
 import io.epochsync.cluster.control.state.ErasureRecord;
 import io.epochsync.cluster.control.state.HistoryLoss;
 import io.epochsync.cluster.control.state.HistoryRecord;
+import io.epochsync.cluster.control.state.InconsistencyRecord;
 import io.epochsync.cluster.control.state.NodeRecord;
 import io.epochsync.cluster.control.state.Placement;
 import io.epochsync.cluster.control.state.ShardStateCache;
@@ -128,6 +129,11 @@ final class CachedClusterView implements ClusterView {
   @Override
   public HistoryRecord getHistory() {
     return losses.getHistory(state);
+  }
+
+  @Override
+  public @Nullable InconsistencyRecord findInconsistency() {
+    return losses.findInconsistency(state);
   }
 
   @Override

@@ -7,6 +7,7 @@ import io.epochsync.cluster.ClusterView;
 import io.epochsync.cluster.api.CommandDeadline;
 import io.epochsync.cluster.api.RequestDeadline;
 import io.epochsync.cluster.api.WriteCost;
+import io.epochsync.cluster.control.state.InconsistencyRecord;
 import io.epochsync.cluster.data.BulkWriteScheduler;
 import io.epochsync.cluster.data.CopyAdmission;
 import io.epochsync.cluster.data.DeviceQuota;
@@ -163,6 +164,10 @@ public final class CommandQueue {
 
   private CompletableFuture<CommandResult> admitCommand(
       Command command, CommandDeadline deadline, long bulkWeight, RequestDeadline request) {
+    InconsistencyRecord inconsistency = view.findInconsistency();
+    if (inconsistency != null && startsChange(command)) {
+      return failedFuture(new ApiException(ErrorCode.UNAVAILABLE, inconsistency.describeRefusal()));
+    }
     ApiException refusal = addsData(command) ? shortages.findRefusal(replica.partition) : null;
     if (refusal != null) {
       return failedFuture(refusal);
@@ -171,6 +176,13 @@ public final class CommandQueue {
         ? bulkWrites.submitCommand(
             replica.partition, bulkWeight, request, () -> enqueue(command, deadline, bulkWeight))
         : enqueue(command, deadline, 0);
+  }
+
+  /** Partitions that disagree could acknowledge such a command without effect. */
+  private static boolean startsChange(Command command) {
+    return command instanceof Command.Push
+        || command instanceof Command.Submit
+        || command instanceof Command.SubmitCall;
   }
 
   void close(UnavailableException failure) {
