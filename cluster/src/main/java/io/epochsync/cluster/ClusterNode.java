@@ -150,7 +150,7 @@ public final class ClusterNode {
   }
 
   public AdminService getAdminService() {
-    return getConsistentDataPlane().getAdminService();
+    return getRestoredDataPlane().getAdminService();
   }
 
   public ReportService getReportService() {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochsync.cluster.api.AdminCall;
+import io.epochsync.cluster.api.AdminService;
 import io.epochsync.simulation.cluster.ClusterShape;
 import io.epochsync.simulation.cluster.SimulatedNode;
 import io.epochsync.simulation.workload.DirectReader;
@@ -67,8 +68,13 @@ final class LostHistoryTest {
 
     assertThat(nodes).allMatch(node -> node.getProcess().isClosed() == isRemainingReplicaBehind);
     if (isRemainingReplicaBehind) {
-      assertThatThrownBy(remainingNode.getProcess()::getAdminService)
-          .hasMessageContaining("has lost committed entries");
+      AdminService admin = remainingNode.getProcess().getAdminService();
+      assertThatThrownBy(
+              () ->
+                  scenario.awaitResult(
+                      admin.setMembership(AdminCall.of("operator"), "north", "user0", false, null)))
+          .hasStackTraceContaining("has lost committed entries");
+      scenario.awaitResult(admin.authorizeUser("operator"));
       assertThatThrownBy(
               () ->
                   scenario.awaitResult(
