@@ -54,6 +54,11 @@ workers. These are the places that no tester had reproduced. "By reading" means 
 | All disks full | `CopyAdmissionTest` and `cases/memory/pause_on_full_disk_stops_reads`. Below 32 MiB on a majority, no entry can be stored. |
 | A hung store beside a working log | Not tested. Both are in `dataDirectory`, and only a hung log makes a node unready or a leader resign. |
 
+## Extreme shapes
+
+One run of all 29 shapes on an overloaded machine had no exit, and memory stayed within its bounds. 28 gave right answers. In `active_teams`, one batch
+outlasted the client's 60 s, as it did in a run of the code before these fixes under the same load.
+
 ## Catching up with a heap of 4 GiB
 
 Three nodes with 4 GiB each and 64 partitions ran on 5 shared cores. One was killed. Twelve clients then pushed notes of 1,000 bytes, 100 to a
