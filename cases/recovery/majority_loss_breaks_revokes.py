@@ -74,7 +74,7 @@ def check_recovery(is_remaining_node_behind):
         if is_remaining_node_behind:
             cluster.start_node(REMAINING_NODE)
             cluster.nodes.append(REMAINING_NODE)
-        wait_until(lambda: cluster.is_settled() or is_closed(cluster), 90, 0.25)
+        wait_until(lambda: is_closed(cluster) if is_remaining_node_behind else cluster.is_settled(), 90, 0.25)
         assert_equal(is_closed(cluster), is_remaining_node_behind, "isClosed")
         if not is_remaining_node_behind:
             check_new_calls(cluster, token, intact_team)

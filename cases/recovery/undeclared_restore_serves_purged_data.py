@@ -1,6 +1,7 @@
 """A cluster whose disks were rolled back without a declaration serves no purged data once it has evidence of that."""
 
 import json
+import time
 
 from checks import assert_equal, assert_true, run_scenarios, wait_until
 from cluster import Cluster, create_mutation
@@ -38,7 +39,14 @@ def check_restore(is_block_snapshot):
         cluster.stop_nodes(*cluster.nodes)
         for node in cluster.nodes:
             cluster.restore_disk(node)
-        start_nodes(cluster, cluster.nodes)
+        if not is_block_snapshot:
+            # An empty node must not count as one on its original files.
+            cluster.wipe_disk(2)
+            for node in (2, 0):
+                cluster.start_node(node)
+            wait_until(lambda: cluster.send_request(2, "GET", "/v1/admin/cluster")[0] == 200, 60, 0.2)
+            time.sleep(1)
+        start_nodes(cluster, cluster.nodes if is_block_snapshot else [1])
         for cursor in (lost_cursor, None) if is_block_snapshot else (None, lost_cursor):
             assert_true(
                 "confidential" not in json.dumps(pull_team(cluster, token, cursor)), "a pull has the purged text"
@@ -68,7 +76,7 @@ def check_moves():
 
 run_scenarios(
     {
-        "copies of files": lambda: check_restore(False),
+        "copies of files, and an empty node": lambda: check_restore(False),
         "snapshots of block devices": lambda: check_restore(True),
         "control: nodes move one by one, and all restart": check_moves,
     }

@@ -86,6 +86,29 @@ final class LostHistoryTest {
     }
   }
 
+  /** Untrimmed answers to lost requests wait in the outboxes of the other nodes. */
+  @Test
+  void partitionOnAnOldDiskAppliesNoAnswerToALostRequest() {
+    Scenario scenario =
+        new Scenario(new ClusterShape(3, 6, 1, 1 << 20, 1L << 30, Long.MAX_VALUE, 300_000));
+    List<SimulatedNode> nodes = scenario.cluster.getNodes();
+    for (int index = 0; index < USER_COUNT; index++) {
+      scenario.importPatient("p" + index, "north");
+    }
+    scenario.scheduler.runFor(2_000);
+    List<SimulatedNode.Backup> oldCopies = nodes.stream().map(SimulatedNode::createBackup).toList();
+    for (int index = 0; index < USER_COUNT; index++) {
+      scenario.awaitResult(scenario.administrator.assignPatient("p" + index, List.of("south")));
+    }
+    scenario.cluster.getCheckers().disableChecks();
+    nodes.forEach(SimulatedNode::killProcess);
+    nodes.getLast().restoreBackup(oldCopies.getLast());
+
+    startNodes(scenario, nodes);
+
+    assertThat(nodes).allMatch(node -> node.getProcess().isClosed() && node.isReady());
+  }
+
   private static void startNodes(Scenario scenario, List<SimulatedNode> nodes) {
     nodes.forEach(SimulatedNode::startProcess);
     scenario.scheduler.runUntil(

@@ -33,8 +33,12 @@ public final class CopyCheck {
   /** Whether {@code cluster.restoreName} is about to close the cluster anyway. */
   private final boolean isDeclaring;
 
-  /** {@code restoreCount} is that of the node's history. */
-  private record Answer(boolean isUndecidedCopy, int restoreCount) {}
+  /**
+   * @param hasCurrentFiles false for an undecided copy, and for a node that has started on an empty
+   *     directory and has not caught up
+   * @param restoreCount that of the node's history
+   */
+  private record Answer(boolean hasCurrentFiles, int restoreCount) {}
 
   /**
    * @param completion is complete already unless the files are copies. Otherwise this check
@@ -58,7 +62,10 @@ public final class CopyCheck {
             RpcTypes.READ_COPY_STATUS,
             (_, _) ->
                 CompletableFuture.completedFuture(
-                    CODEC.encode(new Answer(!completion.isDone(), countRestores()))));
+                    CODEC.encode(
+                        new Answer(
+                            completion.isDone() && cache.getDiskId() == StateCache.NO_DISK_ID,
+                            countRestores()))));
     loop.execute(() -> askNodes(host, reporter));
   }
 
@@ -83,7 +90,7 @@ public final class CopyCheck {
           if (!completion.isDone()
               && !isDeclaring
               && answers.size() > nodes.size() / 2
-              && answers.stream().allMatch(Answer::isUndecidedCopy)) {
+              && answers.stream().noneMatch(Answer::hasCurrentFiles)) {
             var _ =
                 reporter.reportLoss(
                     new HistoryLoss(
@@ -92,7 +99,7 @@ public final class CopyCheck {
                         answers.size()
                             + " of "
                             + nodes.size()
-                            + " nodes have started on copies of their files"));
+                            + " nodes have started on copied files or on none"));
           }
           loop.schedule(RETRY_MILLIS, () -> askNodes(host, reporter));
         },
@@ -111,7 +118,7 @@ public final class CopyCheck {
         .thenApply(
             response -> {
               Answer answer = CODEC.decode(response);
-              if (!answer.isUndecidedCopy && answer.restoreCount <= countRestores()) {
+              if (answer.hasCurrentFiles && answer.restoreCount <= countRestores()) {
                 completion.complete(null);
               }
               return Optional.of(answer);

@@ -178,11 +178,12 @@ public final class CommandQueue {
         : enqueue(command, deadline, 0);
   }
 
-  /** Partitions that disagree could acknowledge such a command without effect. */
+  /** If partitions disagree, such a command could have no effect, or stop the replicas. */
   private static boolean startsChange(Command command) {
     return command instanceof Command.Push
         || command instanceof Command.Submit
-        || command instanceof Command.SubmitCall;
+        || command instanceof Command.SubmitCall
+        || command instanceof Command.Deliver;
   }
 
   void close(UnavailableException failure) {

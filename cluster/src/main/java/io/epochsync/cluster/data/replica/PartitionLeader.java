@@ -180,6 +180,12 @@ public final class PartitionLeader {
   }
 
   private CompletableFuture<CommandResult> execute(Command command, CommandDeadline deadline) {
+    if (command instanceof Command.Deliver deliver && !sequences.isChecked(deliver.source())) {
+      sequences.prioritizePeer(deliver.source());
+      return CompletableFuture.failedFuture(
+          new UnavailableException(
+              "the leader has not compared its sequences with partition " + deliver.source()));
+    }
     return awaitMirrors(commands.commit(command, deadline), null);
   }
 

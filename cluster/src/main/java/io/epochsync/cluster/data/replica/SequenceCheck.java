@@ -103,6 +103,11 @@ public final class SequenceCheck {
     return !uncheckedPeers.isEmpty() && loop.getMonotonicMillis() < waitEndMillis;
   }
 
+  /** A message of an unchecked peer can answer one that this partition has lost. */
+  boolean isChecked(int peer) {
+    return !uncheckedPeers.get(peer);
+  }
+
   void close() {
     isClosed = true;
   }
