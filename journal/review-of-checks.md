@@ -16,11 +16,14 @@ An independent reviewer (a model), who wrote none of these checks, asked of each
 | The conflicts of a refused release are not compared while a purge may have emptied one of its writes. | Right. A refusal changes nothing, and a release that applies is checked exactly. | None |
 | The conflict model copies three choices from the server. | Right. None lets a write replace an unseen value, which the write test checks without those rules. | None |
 
-With these changes, 259 of 260 seeds and all of 100 drills passed.
+With these changes, 758 of 760 seeds and all of 100 drills passed.
 
 **Seed 1049 failed I3, and the check was wrong.** A following client finished a sync. At the same instant, but before the check ran, its stream removed the
 newer copy of a shared patient, which [hides the patient](bug-older-copy-of-shared-patient.md) until the other copy is as new. I3 now permits an absent patient after such a removal, only
 at that instant and only while following.
+
+**Seed 3354 failed I6, and the model was wrong.** It kept the dependency's version from a write's first attempt. A replay then sent it without a version, after both keys had
+expired, so the server rightly counted it as missing and held the write. The model now knows the dependencies of every attempt.
 
 The digest that replicas compare omits the directory, the held totals, the export's offset and field values. The simulation already compared every replica's
 values with the model, and now compares the other three at the end of a seed. They never differed. Adding them to the digest was rejected: it prevents no known

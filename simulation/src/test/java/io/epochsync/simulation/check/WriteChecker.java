@@ -66,6 +66,7 @@ public final class WriteChecker {
     } else if (mutation.baseVersion() != write.mutation.baseVersion()) {
       write.rebasedAttempts.add(mutation);
     }
+    write.recordDependencies(mutation);
   }
 
   /**
