@@ -3,6 +3,8 @@ package io.epochsync.cluster.data.replica;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -24,6 +26,10 @@ public final class LoadAdmission {
   private final long windowBytes;
   private final SizeClass small = new SizeClass();
   private final SizeClass large = new SizeClass();
+
+  /** For each operation that awaits large jobs, how many. */
+  private final Map<Ticket, Integer> largeWaitCounts = new HashMap<>();
+
   private long lastSequence;
   private boolean isStartScheduled;
 
@@ -46,10 +52,13 @@ public final class LoadAdmission {
     private long largeBytes;
     private boolean isReleased;
 
-    /** Starts {@code job} when its {@code byteCount} fits. */
-    void submitJob(long byteCount, Supplier<CompletableFuture<?>> job) {
+    /** Starts {@code job} when its {@code byteCount} fits. Returns whether it is a large job. */
+    boolean submitJob(long byteCount, Supplier<CompletableFuture<?>> job) {
       requestedBytes += byteCount;
       SizeClass sizeClass = requestedBytes > MAX_SMALL_BYTES ? large : small;
+      if (sizeClass.equals(large)) {
+        countLargeWaits(1);
+      }
       Runnable start = () -> startJob(sizeClass, byteCount, job);
       if (sizeClass.waiters.isEmpty() && canStart(sizeClass)) {
         start.run();
@@ -57,6 +66,18 @@ public final class LoadAdmission {
         sizeClass.waiters.add(new Waiter(this, ++lastSequence, start));
         scheduleStart();
       }
+      return sizeClass.equals(large);
+    }
+
+    /** Records that the operation awaits the large {@code job} of another one. */
+    void joinLargeJob(CompletableFuture<?> job) {
+      countLargeWaits(1);
+      Runnable endWait =
+          () -> {
+            countLargeWaits(-1);
+            scheduleStart();
+          };
+      Futures.onComplete(loop, job, _ -> endWait.run(), _ -> endWait.run());
     }
 
     /** Call it when the operation no longer pins what it has loaded. */
@@ -82,6 +103,22 @@ public final class LoadAdmission {
       }
       sizeClass.runningCount++;
       Futures.onComplete(loop, job.get(), _ -> finishJob(sizeClass), _ -> finishJob(sizeClass));
+    }
+
+    /**
+     * Waiters start in a later task, so the job's operation first ends or requests its next loads.
+     */
+    private void finishJob(SizeClass sizeClass) {
+      if (sizeClass.equals(large)) {
+        countLargeWaits(-1);
+      }
+      sizeClass.runningCount--;
+      scheduleStart();
+    }
+
+    private void countLargeWaits(int difference) {
+      largeWaitCounts.merge(
+          this, difference, (count, added) -> count + added == 0 ? null : count + added);
     }
   }
 
@@ -109,20 +146,17 @@ public final class LoadAdmission {
   }
 
   /**
-   * Small operations that wait for a large job keep their bytes, so no further one may join them.
+   * Small operations that wait for a large job keep their bytes, so no further one may join them
+   * once they fill the window.
    */
   private boolean canStart(SizeClass sizeClass) {
     return sizeClass.usedBytes < windowBytes
         || (sizeClass.runningCount == 0
-            && (sizeClass.equals(large) || (large.runningCount == 0 && large.waiters.isEmpty())));
+            && (sizeClass.equals(large) || sumSmallBytesOfLargeWaiters() < windowBytes));
   }
 
-  /**
-   * Waiters start in a later task, so the job's operation first ends or requests its next loads.
-   */
-  private void finishJob(SizeClass sizeClass) {
-    sizeClass.runningCount--;
-    scheduleStart();
+  private long sumSmallBytesOfLargeWaiters() {
+    return largeWaitCounts.keySet().stream().mapToLong(ticket -> ticket.smallBytes).sum();
   }
 
   private void scheduleStart() {

@@ -11,10 +11,12 @@ import io.epochsync.core.store.StateCaches;
 import io.epochsync.core.store.Store;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -30,6 +32,9 @@ public final class StateLoader {
   private final LoadAdmission admission;
   private final PartitionReplica replica;
   private final Map<LoadKey, CompletableFuture<Void>> runningLoads = new HashMap<>();
+
+  /** The running loads whose jobs are large for {@link LoadAdmission}. */
+  private final Set<LoadKey> largeLoads = new HashSet<>();
 
   /** For each running load, the operations that will pin its item. */
   private final Map<LoadKey, List<Prefetch>> waiters = new HashMap<>();
@@ -137,6 +142,9 @@ public final class StateLoader {
       CompletableFuture<Void> running = runningLoads.get(key);
       if (running != null) {
         awaited.add(running);
+        if (ticket != null && largeLoads.contains(key)) {
+          ticket.joinLargeJob(running);
+        }
       } else if (isLong) {
         awaited.add(startJob(longJobPriority, List.of(load), ticket));
       } else {
@@ -188,12 +196,16 @@ public final class StateLoader {
     if (ticket == null) {
       runJob(priority, loads, keys, completion);
     } else {
-      ticket.submitJob(
-          loads.stream().mapToLong(Prefetch.Load::byteCount).sum(),
-          () -> {
-            runJob(priority, loads, keys, completion);
-            return completion;
-          });
+      boolean isLarge =
+          ticket.submitJob(
+              loads.stream().mapToLong(Prefetch.Load::byteCount).sum(),
+              () -> {
+                runJob(priority, loads, keys, completion);
+                return completion;
+              });
+      if (isLarge && !completion.isDone()) {
+        largeLoads.addAll(keys);
+      }
     }
     return completion;
   }
@@ -227,6 +239,7 @@ public final class StateLoader {
 
   private List<Prefetch> finishLoad(LoadKey key) {
     runningLoads.remove(key);
+    largeLoads.remove(key);
     return Objects.requireNonNull(waiters.remove(key));
   }
 }

@@ -6,9 +6,11 @@ import io.epochsync.cluster.data.TestLoops;
 import io.epochsync.consensus.UnavailableException;
 import io.epochsync.consensus.simulated.Scheduler;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 final class LoadAdmissionTest {
@@ -74,6 +76,35 @@ final class LoadAdmissionTest {
     startedJobs.get("large").complete("");
 
     assertStarted("large", "pages 0", "small");
+  }
+
+  @Test
+  void unrelatedLargeJobDoesNotDelayAFullWindowOfSmallOperations() {
+    var _ = admission.runJob(WINDOW_BYTES, () -> startJob("large"));
+    List<LoadAdmission.Ticket> tickets = fillSmallWindow();
+    tickets.getFirst().submitJob(1, () -> startJob("page"));
+
+    assertStarted("large", "page");
+  }
+
+  @Test
+  void smallOperationsThatJoinALargeJobKeepTheirWindowFull() {
+    CompletableFuture<String> large = admission.runJob(WINDOW_BYTES, () -> startJob("large"));
+    fillSmallWindow().forEach(ticket -> ticket.joinLargeJob(large));
+    var _ = admission.runJob(SMALL_BYTES, () -> startJob("small"));
+    assertStarted("large");
+
+    startedJobs.get("large").complete("");
+
+    assertStarted("large", "small");
+  }
+
+  private List<LoadAdmission.Ticket> fillSmallWindow() {
+    List<LoadAdmission.Ticket> tickets =
+        Stream.generate(admission::createTicket).limit(2 * WINDOW_BYTES / SMALL_BYTES).toList();
+    tickets.forEach(
+        ticket -> ticket.submitJob(SMALL_BYTES / 2, () -> CompletableFuture.completedFuture("")));
+    return tickets;
   }
 
   private CompletableFuture<String> startJob(String name) {
