@@ -3,6 +3,7 @@ package io.epochsync.cluster.data.routing;
 import io.epochsync.cluster.ClusterView;
 import io.epochsync.consensus.RaftGroup;
 import io.epochsync.consensus.runtime.EventLoop;
+import io.epochsync.core.model.Lists;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -46,11 +47,18 @@ final class LeaderHints {
   /** Returns the replicas that have not failed a call recently, or else all. */
   List<Integer> listCandidates(int partition) {
     List<Integer> nodes = view.getReplicaNodes(partition);
+    List<Integer> candidates = Lists.subtract(nodes, listFailedNodes());
+    return candidates.isEmpty() ? nodes : candidates;
+  }
+
+  /** Returns the nodes that have failed a call recently, and have not responded since. */
+  List<Integer> listFailedNodes() {
+    if (failureMillisByNode.isEmpty()) {
+      return List.of();
+    }
     long expiryMillis = loop.getMonotonicMillis() - FAILURE_RETENTION_MILLIS;
     failureMillisByNode.values().removeIf(failureMillis -> failureMillis < expiryMillis);
-    List<Integer> candidates =
-        nodes.stream().filter(node -> !failureMillisByNode.containsKey(node)).toList();
-    return candidates.isEmpty() ? nodes : candidates;
+    return List.copyOf(failureMillisByNode.keySet());
   }
 
   /** Records that {@code node} has responded, and has named {@code leader}. */

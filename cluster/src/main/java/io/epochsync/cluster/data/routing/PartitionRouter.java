@@ -10,6 +10,7 @@ import io.epochsync.consensus.PeerRpc;
 import io.epochsync.consensus.RaftGroup;
 import io.epochsync.consensus.UnavailableException;
 import io.epochsync.consensus.runtime.EventLoop;
+import io.epochsync.consensus.runtime.Failures;
 import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.consensus.runtime.Shard;
 import io.epochsync.core.model.Lists;
@@ -26,11 +27,18 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sends requests to the leader of a partition, wherever it is, and retries until the request
- * timeout. A request to a leader on this shard is not serialized. Owned by the event loop.
+ * timeout. A request to a leader on this shard is not serialized. A follower relays a request to a
+ * leader that has failed the caller, because only their link may be cut. Owned by the event loop.
  */
 public final class PartitionRouter {
   private static final long FIRST_ATTEMPT_TIMEOUT_MILLIS = 1_500;
   private static final long MAX_RETRY_DELAY_MILLIS = 80;
+
+  /**
+   * A relay gives up this much earlier than its caller, which would otherwise count it as failed.
+   */
+  private static final long RELAY_MARGIN_MILLIS = 100;
+
   private static final Status[] STATUSES = Status.values();
 
   private final Shard shard;
@@ -46,7 +54,8 @@ public final class PartitionRouter {
     OK,
     NOT_LEADER,
     OVERLOADED,
-    TOO_LARGE
+    TOO_LARGE,
+    RELAY_FAILED
   }
 
   public PartitionRouter(
@@ -74,9 +83,16 @@ public final class PartitionRouter {
         call.type(),
         (_, bytes) -> {
           ByteReader reader = new ByteReader(bytes);
-          PartitionReplica replica = replicas.get(reader.readVarintAsInt());
+          int partition = reader.readVarintAsInt();
+          List<Integer> failedNodes = reader.readList(ByteReader::readVarintAsInt);
+          long timeoutMillis = reader.readVarint();
+          PartitionReplica replica = replicas.get(partition);
           if (replica == null || !replica.servesCall(call)) {
             int leader = replica == null ? RaftGroup.NO_LEADER : replica.getLeaderNode();
+            if (failedNodes.contains(leader) && leader != view.getLocalNode()) {
+              byte[] request = reader.readRaw(reader.getRemaining());
+              return relayRequest(leader, partition, call.type(), request, timeoutMillis);
+            }
             return completedFuture(
                 new ByteWriter(8)
                     .writeEnum(Status.NOT_LEADER)
@@ -157,6 +173,27 @@ public final class PartitionRouter {
         others.isEmpty() ? ErrorCode.UNAVAILABLE : ErrorCode.WRONG_NODE,
         "node " + view.getLocalNode() + " does not serve partition " + partition,
         others);
+  }
+
+  /** The relayed request names no failed node, so it is not relayed again. */
+  private CompletableFuture<byte[]> relayRequest(
+      int leader, int partition, int type, byte[] request, long timeoutMillis) {
+    byte[] message = startMessage(partition, List.of(), 0).writeRaw(request).toByteArray();
+    return rpc.call(leader, partition, type, message, timeoutMillis - RELAY_MARGIN_MILLIS)
+        .exceptionally(
+            failure ->
+                new ByteWriter()
+                    .writeEnum(Status.RELAY_FAILED)
+                    .writeString(String.valueOf(Failures.unwrap(failure).getMessage()))
+                    .toByteArray());
+  }
+
+  private static ByteWriter startMessage(
+      int partition, List<Integer> failedNodes, long timeoutMillis) {
+    return new ByteWriter(256)
+        .writeVarint(partition)
+        .writeList(failedNodes, (node, writer) -> writer.writeVarint(node))
+        .writeVarint(timeoutMillis);
   }
 
   /**
@@ -241,14 +278,14 @@ public final class PartitionRouter {
     }
 
     private void sendTo(int node, Q request) {
-      ByteWriter writer = new ByteWriter(256).writeVarint(partition);
+      long timeoutMillis = FIRST_ATTEMPT_TIMEOUT_MILLIS + loop.getMonotonicMillis() - startMillis;
+      ByteWriter writer = startMessage(partition, hints.listFailedNodes(), timeoutMillis);
       call.requestCodec().write(request, writer);
       if (writer.size() > PeerRpc.MAX_RPC_BYTES) {
         result.completeExceptionally(createOversizeError(writer));
         return;
       }
 
-      long timeoutMillis = FIRST_ATTEMPT_TIMEOUT_MILLIS + loop.getMonotonicMillis() - startMillis;
       Futures.onComplete(
           loop,
           rpc.call(node, partition, call.type(), writer.toByteArray(), timeoutMillis),
@@ -266,6 +303,9 @@ public final class PartitionRouter {
         result.complete(call.responseCodec().read(reader));
       } else if (status == Status.TOO_LARGE) {
         retryUnknownOutcome(new ApiException(ErrorCode.TOO_LARGE, reader.readString()));
+      } else if (status == Status.RELAY_FAILED) {
+        hints.recordResponse(partition, node, RaftGroup.NO_LEADER);
+        retryUnknownOutcome(new UnavailableException(reader.readString()));
       } else if (status == Status.OVERLOADED) {
         retryUnknownOutcome(
             ApiException.createOverload(reader.readString(), 1_000 * reader.readVarint()));
