@@ -67,8 +67,9 @@ public final class BackupCatalog {
 
   /**
    * Returns the reports that apply {@code report} at {@code timeMillis}. One without backups
-   * removes every target at its location. Any other replaces the earlier reports of its target. It
-   * keeps their unexpired backups, because a copy of the target on another machine can have them.
+   * removes every target at its location. Any other replaces the earlier reports of its target, at
+   * any location. It keeps their unexpired backups, because a copy of the target on another machine
+   * can have them.
    */
   public List<Report> resolveTargets(Report report, long timeMillis) {
     String location = report.target.split(String.valueOf(ID_SEPARATOR), 2)[0];
@@ -86,13 +87,32 @@ public final class BackupCatalog {
         Stream<Backup> unexpired =
             sibling.backups.stream()
                 .filter(backup -> !startTimes.contains(backup.startedMillis))
-                .filter(backup -> backup.expiresMillis > timeMillis + MAX_CLOCK_SKEW_MILLIS);
+                .filter(backup -> isUnexpired(backup, timeMillis));
         resolved.put(
             sibling.target,
             base.withBackups(Stream.concat(base.backups.stream(), unexpired).toList()));
       }
     }
+    for (Report other : reportsByTarget.values()) {
+      // The target has moved, or a restored cluster knows it under its former path.
+      if (!other.target.equals(report.target) && hasSameId(other, report)) {
+        List<Backup> unexpired =
+            other.backups.stream().filter(backup -> isUnexpired(backup, timeMillis)).toList();
+        if (!unexpired.equals(other.backups)) {
+          resolved.put(other.target, other.withBackups(unexpired));
+        }
+      }
+    }
     return List.copyOf(resolved.values());
+  }
+
+  private static boolean hasSameId(Report first, Report second) {
+    int index = first.target.indexOf(ID_SEPARATOR);
+    return index >= 0 && second.target.endsWith(first.target.substring(index));
+  }
+
+  private static boolean isUnexpired(Backup backup, long timeMillis) {
+    return backup.expiresMillis > timeMillis + MAX_CLOCK_SKEW_MILLIS;
   }
 
   /**

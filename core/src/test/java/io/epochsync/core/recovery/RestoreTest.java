@@ -420,7 +420,7 @@ final class RestoreTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"backups, 3", "backups, 1", "backups:new, 3"})
+  @CsvSource({"backups, 3", "backups, 1", "backups:new, 3", "former:new, 3"})
   void keepsOnlyTheUnexpiredBackupsOfAReplacedReport(String oldTarget, long startedMillis) {
     BackupCatalog catalog = cluster.getLeader(BackupCatalog.PARTITION).getPartition().getBackups();
     String target = BackupCatalog.formatTarget("backups", "new");
