@@ -38,6 +38,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Restorer {
   private static final int PART_BYTES = 32 << 20;
+
+  /** A part exceeds this only if one patient is large, or has many changes. */
+  private static final int MAX_RETAINED_BYTES = 2 * PART_BYTES;
+
+  private static final int HEAP_BYTES_PER_PLANNER = 8 * PART_BYTES;
   private static final int BATCH_BYTES = 1 << 20;
   private static final int MAX_TEAMS_PER_STEP = 10_000;
   private static final int MAX_PLANNER_COUNT = 8;
@@ -170,7 +175,10 @@ public final class Restorer {
       throws IOException {
     ExecutorService planners =
         poolFactory.apply(
-            Math.clamp(Runtime.getRuntime().availableProcessors(), 2, MAX_PLANNER_COUNT));
+            Math.clamp(
+                Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_PLANNER,
+                1,
+                Math.clamp(Runtime.getRuntime().availableProcessors(), 2, MAX_PLANNER_COUNT)));
     ExecutorService writers = poolFactory.apply(MAX_RUNNING_BATCHES);
     try {
       List<Future<Integer>> parts =
@@ -200,7 +208,7 @@ public final class Restorer {
   private int writePart(SpillFile spill, int part, ClusterManifest cluster, ExecutorService writers)
       throws IOException {
     RestorePlanner planner = new RestorePlanner(cluster);
-    spill.readPart(part, planner::addRecord);
+    spill.readPart(part, MAX_RETAINED_BYTES, planner::addRecord);
     RestorePlanner.Plan plan = planner.planItems();
     writePartitions(writers, plan.itemsByPartition().keySet(), plan.itemsByPartition()::get);
     return plan.lostWriteCount();

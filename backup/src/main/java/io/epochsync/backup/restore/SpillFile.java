@@ -6,6 +6,7 @@ import io.epochsync.core.export.ExportRecord;
 import io.epochsync.protocol.ByteReader;
 import io.epochsync.protocol.ByteWriter;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -13,13 +14,15 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Groups records into parts that each fit in memory, and keeps their order. The file is encrypted
- * with a key that only this object has, and disappears with its process. One thread adds the
- * records, and then any thread can read parts.
+ * Groups records into parts, and keeps their order. The file is encrypted with a key that only this
+ * object has, and disappears with its process. One thread adds the records, and then any thread can
+ * read parts.
  */
 final class SpillFile implements AutoCloseable {
   private static final int BUFFER_BYTES = 128 << 10;
@@ -34,6 +37,24 @@ final class SpillFile implements AutoCloseable {
   private static final class Part {
     final List<Extent> extents = new ArrayList<>();
     ByteWriter buffer = new ByteWriter(0);
+  }
+
+  /** The records of the extent that was read last. */
+  private final class ExtentCache {
+    private @Nullable Extent cachedExtent;
+    private List<ExportRecord> records = List.of();
+
+    List<ExportRecord> readRecords(Extent extent) {
+      if (!extent.equals(cachedExtent)) {
+        try {
+          records = Segment.decodeRecords(new ByteReader(readExtent(extent)));
+        } catch (IOException e) {
+          throw new UncheckedIOException(e);
+        }
+        cachedExtent = extent;
+      }
+      return records;
+    }
   }
 
   SpillFile(Path directory, int partCount) throws IOException {
@@ -59,18 +80,43 @@ final class SpillFile implements AutoCloseable {
     }
   }
 
-  void readPart(int index, Consumer<ExportRecord> visitor) throws IOException {
+  /**
+   * Visits each record of a part together with a source that returns it again. Only the sources of
+   * the first {@code maxRetainedBytes} keep their records in memory. One thread must use them.
+   */
+  void readPart(
+      int index, long maxRetainedBytes, BiConsumer<ExportRecord, Supplier<ExportRecord>> visitor)
+      throws IOException {
     Part part = parts.get(index);
+    ExtentCache cache = new ExtentCache();
+    long byteCount = 0;
     for (Extent extent : part.extents) {
-      ByteBuffer bytes = ByteBuffer.allocate(extent.length);
-      while (bytes.hasRemaining()) {
-        if (channel.read(bytes, extent.position + bytes.position()) < 0) {
-          throw new IOException("the temporary file of the restore is truncated");
-        }
+      byte[] content = readExtent(extent);
+      byteCount += content.length;
+      List<ExportRecord> records = Segment.decodeRecords(new ByteReader(content));
+      for (int position = 0; position < records.size(); position++) {
+        ExportRecord record = records.get(position);
+        int recordIndex = position;
+        visitor.accept(
+            record,
+            byteCount <= maxRetainedBytes
+                ? () -> record
+                : () -> cache.readRecords(extent).get(recordIndex));
       }
-      Segment.decodeRecords(new ByteReader(key.decryptFile(NAME, bytes.array()))).forEach(visitor);
     }
-    Segment.decodeRecords(new ByteReader(part.buffer.toByteArray())).forEach(visitor);
+    for (ExportRecord record : Segment.decodeRecords(new ByteReader(part.buffer.toByteArray()))) {
+      visitor.accept(record, () -> record);
+    }
+  }
+
+  private byte[] readExtent(Extent extent) throws IOException {
+    ByteBuffer bytes = ByteBuffer.allocate(extent.length);
+    while (bytes.hasRemaining()) {
+      if (channel.read(bytes, extent.position + bytes.position()) < 0) {
+        throw new IOException("the temporary file of the restore is truncated");
+      }
+    }
+    return key.decryptFile(NAME, bytes.array());
   }
 
   @Override

@@ -31,6 +31,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -44,7 +45,7 @@ final class PatientArchive {
 
   private final Hashes hashes;
   private final List<DetachedPatient> bases = new ArrayList<>(1);
-  private final NavigableMap<Long, ExportEvent.Entry> entries = new TreeMap<>();
+  private final NavigableMap<Long, Supplier<ExportRecord>> entries = new TreeMap<>();
   private final Set<String> purgedRecords = new TreeSet<>();
 
   /** The writes whose copies follow a gap. */
@@ -76,8 +77,12 @@ final class PatientArchive {
     this.hashes = hashes;
   }
 
-  /** Takes the next record. Those of one stream must be in their order. */
-  void addRecord(ExportRecord record) {
+  /**
+   * Takes the next record. Those of one stream must be in their order.
+   *
+   * @param source returns the record again, because no limit bounds a patient's entries
+   */
+  void addRecord(ExportRecord record, Supplier<ExportRecord> source) {
     lastTimeMillis = Math.max(lastTimeMillis, record.timeMillis());
     switch (record.event()) {
       case ExportEvent.State state -> {
@@ -97,7 +102,7 @@ final class PatientArchive {
         }
       }
       case ExportEvent.Entry event -> {
-        entries.put(event.sequence(), event);
+        entries.put(event.sequence(), source);
         purgedRecords.addAll(event.purgedRecords());
         if (event.entry().kind() == JournalEntry.Kind.RECORD_PURGED) {
           purgedRecords.add(event.entry().key());
@@ -165,12 +170,14 @@ final class PatientArchive {
     // Without a base, even the imported records of version 0 are missing.
     if (!bases.isEmpty()) {
       while (entries.containsKey(draft.getEntryCount() + 1)) {
-        draft.applyEntry(restoreRecordIds(requireNonNull(entries.get(draft.getEntryCount() + 1))));
+        draft.applyEntry(
+            restoreRecordIds(readEntry(requireNonNull(entries.get(draft.getEntryCount() + 1)))));
       }
       image.getLedger().recordRestore(restoreId, image.getVersion());
     }
     int lostWriteCount = 0;
-    for (ExportEvent.Entry event : entries.tailMap(draft.getEntryCount(), false).values()) {
+    for (Supplier<ExportRecord> source : entries.tailMap(draft.getEntryCount(), false).values()) {
+      ExportEvent.Entry event = readEntry(source);
       JournalEntry entry = convertLaterEntry(restoreRecordIds(event), image);
       if (entry != null) {
         draft.applyEntry(entry);
@@ -204,6 +211,10 @@ final class PatientArchive {
         held,
         List.copyOf(purgedRecords),
         lostWriteCount);
+  }
+
+  private static ExportEvent.Entry readEntry(Supplier<ExportRecord> source) {
+    return (ExportEvent.Entry) source.get().event();
   }
 
   private DetachedPatient.Draft openNewestBase() {

@@ -30,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
@@ -109,6 +110,13 @@ public final class RestorePlanner {
 
   /** A planner that gets one audit event must get all whose owners have the same directory. */
   public void addRecord(ExportRecord record) {
+    addRecord(record, () -> record);
+  }
+
+  /**
+   * As {@link #addRecord(ExportRecord)}, but gets a change from {@code source} when it needs it.
+   */
+  public void addRecord(ExportRecord record, Supplier<ExportRecord> source) {
     switch (record.event()) {
       case ExportEvent.UserAccess(Directory.UserListing user) -> users.put(user.user(), user);
       case ExportEvent.Audit audit -> addAuditEvent(audit.event(), record.isFromSnapshot());
@@ -124,7 +132,7 @@ public final class RestorePlanner {
         }
         patients
             .computeIfAbsent(record.event().getSubject(), _ -> new PatientArchive(hashes))
-            .addRecord(record);
+            .addRecord(record, source);
       }
     }
   }
