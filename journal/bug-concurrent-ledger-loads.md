@@ -10,5 +10,5 @@ Found by reading (J33), and reproduced by a developer (a model): concurrent list
 - **Rejected.** Admitting whole operations, because those that share a load would each repeat it. One window, because a large patient
   would delay ordinary writes.
 - **Wrong guess.** 64 concurrent pushes that each loaded four patients of 1.8 MB did not stop the old code.
-- **Tests.** `LoadAdmissionTest`, and the second scenario of `cases/memory/small_requests_with_large_loads`.
+- **Tests.** `LoadAdmissionTest`, and a scenario of `cases/memory/small_requests_with_large_loads`.
 - **Cost.** Loads of large patients wait for each other. Speed was not measured, and the workload of J33 was not repeated.
