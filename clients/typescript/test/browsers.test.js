@@ -132,6 +132,10 @@ for (const [name, server] of serversByBrowser) {
       assert.equal(await server.call('readMarkerWithoutFileSystem'), false);
     });
 
+    it('aborts its commit for the back/forward cache, and resumes in an earlier listener', async () => {
+      assert.equal(await server.call('commitAroundPageCache'), 0);
+    });
+
     for (const release of RELEASES) {
       it(`opens a store of release ${release}`, async () => {
         const dump = JSON.parse(readFileSync(getReleasedFile(release, 'indexeddb.json'), 'utf8'));

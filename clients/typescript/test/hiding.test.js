@@ -3,7 +3,12 @@ import assert from 'node:assert/strict';
 import { it } from 'node:test';
 import { openSqliteStore } from '@epochsync/client/sqlite';
 import { waitUntil } from './support/cluster.js';
-import { createPageResponse, decodeBase64, encodePage } from './support/responses.js';
+import {
+  createPageResponse,
+  createUnsignedToken,
+  decodeBase64,
+  encodePage,
+} from './support/responses.js';
 import { blockForever, FIRST_PAGE, openClient, PATIENT } from './support/scripted-client.js';
 import { createPath } from './support/sqlite-suite.js';
 
@@ -193,6 +198,45 @@ it('hides all patients if the store fails during a wipe', async (context) => {
   store.commit = failCall;
 
   await assert.rejects(client.wipe({ force: true }), { name: 'StoreError' });
+
+  assert.deepEqual(await client.listPatients(), []);
+});
+
+/** Returns a store, and a function in which another client wipes it while it is suspended. */
+async function openSharedStore(context) {
+  const store = await openSqliteStore(':memory:');
+  const wipeInOtherClient = async () => {
+    await (await openClient(context, {}, { store })).wipe({ force: true });
+    store.isSuspended = () => true;
+  };
+  store.resume = async () => delete store.isSuspended;
+  return { store, wipeInOtherClient };
+}
+
+it('does not use its last token after another page has wiped the store', async (context) => {
+  const { store, wipeInOtherClient } = await openSharedStore(context);
+  const getToken = context.mock.fn(() => createUnsignedToken());
+  const client = await openClient(context, {}, { store, getToken });
+  await client.sync();
+  getToken.mock.mockImplementation(failCall);
+  await wipeInOtherClient();
+
+  await assert.rejects(client.sync(), { name: 'TokenError' });
+
+  assert.deepEqual(await client.listPatients(), []);
+});
+
+it('stores no page that was requested before another page wiped the store', async (context) => {
+  const { store, wipeInOtherClient } = await openSharedStore(context);
+  const getToken = context.mock.fn(() => createUnsignedToken());
+  const pull = async () => {
+    getToken.mock.mockImplementation(failCall);
+    await wipeInOtherClient();
+    return createPageResponse(decodeBase64(FIRST_PAGE.binary));
+  };
+  const client = await openClient(context, { pull }, { store, getToken });
+
+  await assert.rejects(client.sync(), { name: 'TokenError' });
 
   assert.deepEqual(await client.listPatients(), []);
 });

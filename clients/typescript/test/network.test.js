@@ -3,6 +3,7 @@ import assert from 'node:assert/strict';
 import { it } from 'node:test';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { ApiError, NetworkError } from '@epochsync/client';
+import { PullScheduler } from '../dist/sync/pull-scheduler.js';
 import { Route } from '../dist/sync/route.js';
 import { Topology } from '../dist/sync/topology.js';
 import { openBundlePage } from './support/browser.js';
@@ -164,6 +165,33 @@ it('gives a slow page more time if fetch does not stream', async (context) => {
   await client.sync();
 
   assert.ok(await client.getPatient(PATIENT));
+});
+
+it('gives more time to only one of the pulls that share connections', async () => {
+  const requests = [];
+  const context = {
+    config: { pollIntervalMillis: 1 },
+    hasStreamingFetch: false,
+    getTeamState: () => ({ pull: { downloadMillis: 20_000 } }),
+  };
+  const scheduler = new PullScheduler(
+    context,
+    { isRunning: () => false, startTask: (name, team, runAttempt) => runAttempt({}) },
+    true,
+  );
+  scheduler.sendPull = (_, { team, isProbe = false }) => {
+    requests.push([team, isProbe]);
+    return blockForever();
+  };
+
+  scheduler.startPull('north');
+  scheduler.startPull('south');
+
+  await waitUntil(() => assert.equal(requests.length, 2));
+  assert.deepEqual(requests, [
+    ['north', false],
+    ['south', true],
+  ]);
 });
 
 it('follows 50 teams on 5 connections, of which 3 are streams', async (context) => {

@@ -1,6 +1,6 @@
 // The client on a store that is full, blocked, closed or evicted.
 import assert from 'node:assert/strict';
-import { readdirSync, readFileSync } from 'node:fs';
+import { copyFileSync, readdirSync, readFileSync } from 'node:fs';
 import { join } from 'node:path';
 import { after, before, describe, it } from 'node:test';
 import { openSqliteStore } from '@epochsync/client/sqlite';
@@ -8,6 +8,7 @@ import Database from 'better-sqlite3';
 import { openBundlePage } from './support/browser.js';
 import { createEdit, waitUntil } from './support/cluster.js';
 import { createTemporaryDirectory, readFixture } from './support/files.js';
+import { getReleasedFile } from './support/released-content.js';
 import { createPageResponse, decodeBase64 } from './support/responses.js';
 import {
   blockForever,
@@ -18,6 +19,7 @@ import {
   openClient,
   PATIENT,
 } from './support/scripted-client.js';
+import { createPath } from './support/sqlite-suite.js';
 
 const failCall = () => Promise.reject(new Error('disk full'));
 
@@ -353,4 +355,17 @@ describe('IndexedDB in Chromium', () => {
     );
     assert.deepEqual(records, ['before', 'after']);
   });
+});
+
+it('marks a store of release 0.3.0 as newer at its first commit', async (context) => {
+  const path = createPath();
+  copyFileSync(getReleasedFile('0.3.0', 'sqlite.db'), path);
+  const store = await openSqliteStore(path);
+  const readVersion = async () => Number((await store.readMetadata()).get('formatVersion'));
+  const releasedVersion = await readVersion();
+  const client = await openClient(context, {}, { store });
+
+  await client.write(createEdit(PATIENT, 'visit', {}));
+
+  assert.ok((await readVersion()) > releasedVersion);
 });

@@ -25,6 +25,8 @@ export type DeferrableAction = (state: LocalState) => void;
  * transaction starts from the store's rows, without a write whose call has thrown.
  */
 export class LocalDatabase {
+  /** Increases when another client may have wiped the store. No earlier token or response may fill it. */
+  resumeCount = 0;
   private readonly mutex = new Semaphore(1);
   private readonly store: GuardedStore;
   private readonly removalMarker: GuardedMarker;
@@ -212,6 +214,7 @@ export class LocalDatabase {
   private async resumeStore(): Promise<void> {
     const patients = (this.outdatedPatients ??= listShownPatients(this.state));
     this.state = undefined;
+    this.resumeCount++;
     this.metadata = new Map();
     this.deferredActions = [];
     this.lastSyncSuccessMillis = 0;

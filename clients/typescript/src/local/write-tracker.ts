@@ -6,7 +6,12 @@ import type { Operation } from '../protocol/operations.js';
 import type { WriteBatch } from '../store/store.js';
 import type { RecentSaves } from './recent-saves.js';
 import type { Replica, TeamReplica } from './replica.js';
-import { createsUndeliveredPatient, isRefused, isRetained } from './upload-queue.js';
+import {
+  createsUndeliveredPatient,
+  isRefused,
+  isRetained,
+  isStoredOnServer,
+} from './upload-queue.js';
 import type { QueuedMutation, UploadQueue } from './upload-queue.js';
 import type { WriteReplayer } from './write-replayer.js';
 import { decodeState, isReflectedIn } from './write-matcher.js';
@@ -118,14 +123,20 @@ export class WriteTracker {
 
   /** Returns the mutations whose outcome, or the purge of whose text, no pull may deliver. */
   listForStatusCheck(): QueuedMutation[] {
-    const unapplied = this.queue
-      .listUnapplied()
-      .filter(({ patient, team = '', createPatient, isCreationObsolete, result, operations }) =>
-        result
-          ? result.status === 'held' || operations.length > 0
-          : !this.replica.findNewestCopy(patient) &&
-            !(createPatient && !isCreationObsolete && this.replica.teams.has(team)),
-      );
+    const unapplied = this.queue.listUnapplied().filter((mutation) => {
+      const {
+        patient,
+        team = '',
+        createPatient,
+        isCreationObsolete,
+        result,
+        operations,
+      } = mutation;
+      return result
+        ? isStoredOnServer(mutation) || operations.length > 0
+        : !this.replica.findNewestCopy(patient) &&
+            !(createPatient && !isCreationObsolete && this.replica.teams.has(team));
+    });
     // Without a token, a resync never ends.
     const retained = this.queue
       .listRetainedPatients()
@@ -189,7 +200,8 @@ export class WriteTracker {
       ) {
         this.queue.put((mutation = { ...mutation, uncheckedStateCount: undefined }));
       }
-      if (requested.result?.status === 'held' && mutation?.result?.status === 'held') {
+      // A restore can undo a discard.
+      if (mutation?.result && isHeldOrDiscarded(requested) && isHeldOrDiscarded(mutation)) {
         if (result.status === 'applied') {
           // It appears with its page, because its version can be above those of later writes.
           // Release 0.2.0 could apply a part of a write, which must not be replayed.
@@ -573,7 +585,7 @@ export function confirmsLoss(
   );
 }
 
-function isHeldOrDiscarded({ result }: QueuedMutation): boolean {
+export function isHeldOrDiscarded({ result }: QueuedMutation): boolean {
   return result?.status === 'held' || result?.reason === 'discarded';
 }
 

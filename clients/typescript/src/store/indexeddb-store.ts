@@ -19,6 +19,8 @@ interface Connection {
   readonly markers: BrowserMarkers;
   readonly removalMarker: Marker;
   readonly identityMarker: Marker;
+  /** The unfinished transactions, which would block the next page for as long as this one is cached. */
+  readonly transactions: Set<IDBTransaction>;
   readonly releaseLock: ReleaseLock;
 }
 
@@ -82,6 +84,7 @@ async function openConnection(name: string, maxLockAttempts: number): Promise<Co
       markers,
       removalMarker: markers.createMarker(`epochsync-removals:${name}`),
       identityMarker: markers.createMarker(`epochsync-identity:${name}`),
+      transactions: new Set(),
       releaseLock,
     };
   } catch (error) {
@@ -120,13 +123,16 @@ class IndexedDbStore implements Store {
   private suspensionCount = 0;
 
   constructor(private readonly name: string) {
-    // These precede the application's listeners, which can call the client.
     globalThis.addEventListener('pagehide', this.handlePageHide, true);
     globalThis.addEventListener('pageshow', this.handlePageShow, true);
   }
 
   async connect(maxLockAttempts: number): Promise<void> {
     const { suspensionCount } = this;
+    // A listener that the application has added earlier can precede that of this store.
+    if ((globalThis as { event?: Event }).event?.type === 'pageshow') {
+      this.handlePageShow();
+    }
     const connection = this.isPageCached
       ? undefined
       : await openConnection(this.name, maxLockAttempts);
@@ -183,13 +189,7 @@ class IndexedDbStore implements Store {
       return;
     }
     const transaction = this.beginTransaction('readwrite');
-    signal?.addEventListener('abort', () => {
-      try {
-        transaction.abort();
-      } catch {
-        // It is already committing, and every later transaction waits for it.
-      }
-    });
+    signal?.addEventListener('abort', () => tryAbortTransaction(transaction));
     try {
       for (const name of TABLES) {
         const table = transaction.objectStore(name);
@@ -270,9 +270,14 @@ class IndexedDbStore implements Store {
   }
 
   private beginTransaction(mode: IDBTransactionMode): IDBTransaction {
-    const { database } = this.getConnection();
+    const { database, transactions } = this.getConnection();
     try {
-      return database.transaction(TABLES, mode, { durability: 'strict' });
+      const transaction = database.transaction(TABLES, mode, { durability: 'strict' });
+      transactions.add(transaction);
+      for (const type of ['complete', 'abort']) {
+        transaction.addEventListener(type, () => transactions.delete(transaction));
+      }
+      return transaction;
     } catch (cause) {
       throw new StoreError('closed', `the connection to store ${this.name} is closed`, { cause });
     }
@@ -281,9 +286,18 @@ class IndexedDbStore implements Store {
 
 /** Releases `connection` without waiting, because a cached page runs no further task. */
 function abandonConnection(connection: Connection | undefined): void {
+  connection?.transactions.forEach(tryAbortTransaction);
   connection?.database.close();
   connection?.markers.abandon();
   void connection?.releaseLock();
+}
+
+function tryAbortTransaction(transaction: IDBTransaction): void {
+  try {
+    transaction.abort();
+  } catch {
+    // It is already committing, and every later transaction waits for it.
+  }
 }
 
 async function openDatabase(name: string): Promise<IDBDatabase> {

@@ -16,6 +16,8 @@ interface PageResult {
 
 /** Stores the pages of one response. */
 export class PageWriter {
+  private readonly resumeCount: number;
+
   /**
    * @param cursor the cursor of the request, and then of the last stored page
    * @param requestMillis the offline clock's time before the request
@@ -29,7 +31,9 @@ export class PageWriter {
     readonly requestMillis: number,
     private appliedMutations: readonly QueuedMutation[],
     private readonly minVersions: ReadonlyMap<string, number> = new Map(),
-  ) {}
+  ) {
+    this.resumeCount = attempt.database.resumeCount;
+  }
 
   /**
    * Stores each of `batches` in one transaction, up to its first page that is not `applied`, and then
@@ -100,7 +104,11 @@ export class PageWriter {
     const results = [];
     let { cursor } = this;
     for (const page of pages) {
-      const outcome = state.applyPage(this.team, cursor, page, this.requestMillis);
+      // A wiped store has the same cursor as a first pull.
+      const outcome: PageOutcome =
+        this.resumeCount === this.attempt.database.resumeCount
+          ? state.applyPage(this.team, cursor, page, this.requestMillis)
+          : { type: 'stale', notices: [] };
       results.push({ page, outcome });
       if (outcome.type !== 'applied') {
         break;

@@ -107,15 +107,24 @@ export class PullScheduler {
   }
 
   private async pullInTurn(attempt: Attempt, team: string): Promise<PullOutcome> {
-    const outcome = await this.sharedConnections.runWithPermit(() =>
-      this.sendPull(attempt, { team, maxBytes: PROBE_PAGE_BYTES, shouldStop: hasAllRemovals }),
-    );
-    // A backlog that gets no turn within the poll interval is probed again.
-    if (
-      outcome !== 'backlog' ||
-      !(await this.backlogConnections.acquirePermit(this.getPollIntervalMillis()))
-    ) {
+    const sendProbe = (): Promise<PullOutcome> =>
+      this.sharedConnections.runWithPermit(() =>
+        this.sendPull(attempt, {
+          team,
+          maxBytes: PROBE_PAGE_BYTES,
+          isProbe: true,
+          shouldStop: hasAllRemovals,
+        }),
+      );
+    // A page that needs more time than a probe has is a backlog.
+    const hasSlowPage = this.context.getTeamState(team).pull.downloadMillis > 0;
+    const outcome = hasSlowPage ? 'backlog' : await sendProbe();
+    if (outcome !== 'backlog') {
       return outcome;
+    }
+    // A backlog that gets no turn within the poll interval is probed again.
+    if (!(await this.backlogConnections.acquirePermit(this.getPollIntervalMillis()))) {
+      return hasSlowPage ? sendProbe() : outcome;
     }
     try {
       return await this.sharedConnections.runWithPermit(() => {

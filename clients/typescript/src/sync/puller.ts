@@ -23,6 +23,8 @@ export interface PullRequest {
   readonly follow?: boolean;
   /** A further upper bound of the page size. */
   readonly maxBytes?: number;
+  /** Whether the pull must soon free its connection, and so gets no `downloadMillis`. */
+  readonly isProbe?: boolean;
   /** Returns whether the pull ends after `page`. */
   readonly shouldStop: (page: Page) => boolean;
 }
@@ -71,7 +73,7 @@ export class PullState {
 /** Makes one request for the pages after the team's stored cursor, and applies them. */
 export async function pullTeam(
   attempt: Attempt,
-  { team, follow = false, maxBytes = Infinity, shouldStop }: PullRequest,
+  { team, follow = false, maxBytes = Infinity, isProbe = false, shouldStop }: PullRequest,
   pull: PullState,
 ): Promise<PullOutcome> {
   const { database, listeners, transport, route } = attempt;
@@ -104,10 +106,11 @@ export async function pullTeam(
   let hasReachedHead = false;
   let lastPage: Page | undefined;
   const baseUrl = route.selectBaseUrl();
+  const downloadMillis = isProbe ? 0 : pull.downloadMillis;
 
   try {
     for await (const results of writer.storeBatches(
-      transport.pull(baseUrl, team, request, undefined, pull.downloadMillis),
+      transport.pull(baseUrl, team, request, undefined, downloadMillis),
       (cursor) =>
         transport.pull(route.selectBaseUrl(), team, {
           ...request,
@@ -178,7 +181,10 @@ export async function pullTeam(
       }
     }
 
-    if (await transport.isSlowDownload(error, baseUrl)) {
+    if (
+      downloadMillis === pull.downloadMillis &&
+      (await transport.isSlowDownload(error, baseUrl))
+    ) {
       pull.downloadMillis = Math.min(
         MAX_DOWNLOAD_MILLIS,
         2 * pull.downloadMillis + transport.getTimeoutMillis(),

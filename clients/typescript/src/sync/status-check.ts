@@ -4,7 +4,7 @@ import type { QueuedMutation } from '../local/upload-queue.js';
 import { listRecords } from '../protocol/form.js';
 import type { Attempt, AttemptOutcome } from './attempt.js';
 import { selectBatch, SizeLimit } from './size-limit.js';
-import { confirmsLoss } from '../local/write-tracker.js';
+import { confirmsLoss, isHeldOrDiscarded } from '../local/write-tracker.js';
 
 /** A request thus stays below the server's limit of 5,000 entries. */
 const MIN_ENTRY_BYTES = 60;
@@ -76,7 +76,7 @@ export class StatusCheck {
     }
     this.retryCount += answers.filter(({ result }) => result.status === 'retry').length;
     const hasRelease = answers.some(
-      ({ mutation, result }) => mutation.result?.status === 'held' && result.status === 'applied',
+      ({ mutation, result }) => isHeldOrDiscarded(mutation) && result.status === 'applied',
     );
     const hasLoss = answers.some(
       (answer) => unconfirmed.has(answer.mutation) && confirmsLoss(answer, accessiblePatients),

@@ -18,6 +18,8 @@ export class TokenSource {
   private callCount = 0;
   /** The number of the call that has returned `lastToken`. The token of an earlier one is outdated. */
   private lastTokenCallNumber = 0;
+  /** The database's `resumeCount` at the latest call. */
+  private resumeCount = 0;
   private isBlocked = false;
   private refresh: Promise<unknown> | undefined;
   private readonly refreshController = new AbortController();
@@ -35,6 +37,7 @@ export class TokenSource {
    * @param hasTimedOut whether the caller has already waited for the callback in vain
    */
   async getToken(signal: AbortSignal, hasTimedOut = false): Promise<string> {
+    const { resumeCount } = this.database;
     const token = await this.getUncheckedToken(signal, hasTimedOut);
     const identity = parseIdentity(token, this.config);
     const isTokenNew = await this.database.read((state) => {
@@ -43,6 +46,9 @@ export class TokenSource {
       }
       return identity && state.device.isTokenNew(identity);
     });
+    if (resumeCount !== this.database.resumeCount) {
+      return this.getToken(signal, hasTimedOut);
+    }
     if (identity && isTokenNew) {
       throwIfAborted(signal);
       await this.database.transactOrDefer(({ device }) => device.recordToken(identity));
@@ -83,6 +89,11 @@ export class TokenSource {
 
   private callApplication(signal: AbortSignal, hasTimedOut: boolean): Promise<string> {
     const { getToken, tokenTimeoutMillis } = this.config;
+    if (this.resumeCount !== this.database.resumeCount) {
+      this.resumeCount = this.database.resumeCount;
+      this.lastToken = undefined;
+      this.lastTokenCallNumber = this.callCount;
+    }
     const timeoutMillis =
       this.isBlocked && (hasTimedOut || this.lastToken !== undefined)
         ? Math.min(BLOCKED_TIMEOUT_MILLIS, tokenTimeoutMillis)

@@ -1,4 +1,5 @@
 import { openIndexedDbStore, SyncClient } from '../../dist/index.js';
+import { WriteBatch } from '../../dist/store/store.js';
 import { createApplication, serveCalls } from './platform-application.js';
 import { inspectStore, restoreIndexedDb } from './released-store.js';
 
@@ -97,6 +98,22 @@ const application = {
       delete navigator.storage;
       globalThis.Worker = Worker;
     }
+  },
+  /** Returns the number of rows after a page was cached during a commit, and returned with an early listener. */
+  commitAroundPageCache: async () => {
+    let resumption;
+    const resumeStore = () => (resumption = store.resume());
+    globalThis.addEventListener('pageshow', resumeStore, { capture: true, once: true });
+    const store = await openIndexedDbStore('cached-commit');
+    const batch = new WriteBatch();
+    batch.metadata.set('unfinished', '');
+    const commit = store.commit(batch).catch(() => undefined);
+    for (const type of ['pagehide', 'pageshow']) {
+      globalThis.dispatchEvent(new PageTransitionEvent(type, { persisted: true }));
+    }
+    await resumption;
+    await commit;
+    return (await store.readMetadata().finally(() => store.close())).size;
   },
   inspectDump: async (name, dump) => {
     await restoreIndexedDb(name, dump);

@@ -7,17 +7,22 @@ import { createPageResponse, createUnsignedToken, encodePage } from './responses
 export const FIRST_PAGE = readFixture('operations.json').steps[0].page;
 export const PATIENT = FIRST_PAGE.events.find(({ patient }) => patient).patient;
 
+const appliedKeys = new Set();
+
+/** A client replays a write that no page includes until the answer is a duplicate. */
+function applyMutation(key) {
+  const duplicate = appliedKeys.has(key);
+  appliedKeys.add(key);
+  return { key, status: 'applied', version: 9, ...(duplicate && { duplicate }) };
+}
+
 export const DEFAULT_HANDLERS = {
   teams: () => Response.json({ teams: [{ team: FIRST_PAGE.team, replicas: [] }] }),
   pull: () => createPageResponse(Buffer.from(FIRST_PAGE.binary, 'base64')),
   tokenless: () => Response.json({ code: 'unauthenticated' }, { status: 401 }),
   push: ({ body }) =>
     Response.json({
-      results: JSON.parse(body).mutations.map(({ key }) => ({
-        key,
-        status: 'applied',
-        version: 9,
-      })),
+      results: JSON.parse(body).mutations.map(({ key }) => applyMutation(key)),
     }),
   status: createStatusHandler({ status: 'unknown' }),
 };

@@ -521,7 +521,8 @@ final class WriteQueue {
       return !hasCopy(write) && !isAdmissionToStoredTeam(write);
     }
     return write.hasStatus(Status.HELD)
-        || (write.hasStatus(Status.REJECTED) && !write.mutation().operations().isEmpty());
+        || (write.hasStatus(Status.REJECTED)
+            && (write.isStoredOnServer() || !write.mutation().operations().isEmpty()));
   }
 
   /** Returns whether {@code status}, which answers a call for {@code requested}, changed it. */
@@ -533,7 +534,8 @@ final class WriteQueue {
     MutationResult result = status.result();
     LocalWrite updated = write;
     // The status of a write that was queued at the time of the call is older than its push result.
-    if (requested.hasStatus(Status.HELD) && write.hasStatus(Status.HELD) && result != null) {
+    // A restore can undo a discard.
+    if (requested.isHeldOrDiscarded() && write.isHeldOrDiscarded() && result != null) {
       if (result.status() == Status.APPLIED) {
         // Only a page shows it, because its version can be above those of later writes. Release
         // 0.2.0 could apply a part of one.
