@@ -10,6 +10,9 @@ A developer (a model) found these as the remainder of [T105](bug-repeated-calls.
 
 **Wrong guess.** Storing the sweep's count between marking the purges and calling the coordinator was too late: the marks alone start it.
 
+An independent tester (a model) then showed that a start and a stop that overlap could still leave some streams recording, in 5 of 150 tries. Each call now reads
+partition 0 again after its commits, and copies a setting that has changed meanwhile.
+
 **Test.** `InterruptedCallTest`.
 
 **Cost.** One more round to all partitions for each call, and two more commits for a truncation or sweep with a key. Speed was not measured.

@@ -11,7 +11,11 @@ and takes over after 10 s without a change. The former holder then cannot create
 **Rejected.** One object that is replaced with `If-Match` needs fewer requests, but more from the S3 server than 0.3.0 did. An expiry time in
 the file would compare two machines' clocks.
 
+**First attempt.** An independent tester (a model) broke it twice. A paused run that continued wrote one more segment, which ended its successor too, so
+`LockCheckingStore` now checks the lease before every change. A run in another PID namespace with the same host name took the holder for dead, so a process ID
+now counts only within one boot and namespace.
+
 **Test.** `RecoveryDrillIT` starts a second run on MinIO. `FileLeaseTest` covers the takeover.
 
-**Cost.** Three requests every 2 s. After a kill on another host, or in a container with a new name, the archive resumes 10 s later. A run
-that was stalled for over 10 s and replaced can still write for one step of its loop; segments are never overwritten.
+**Cost.** Three requests every 2 s. After a kill on another host, or in another container, the archive resumes 10 s later. A run
+that is paused between its check and its upload can still end its successor, which must then be started again; segments are never overwritten.

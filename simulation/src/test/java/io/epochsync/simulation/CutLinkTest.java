@@ -25,8 +25,7 @@ final class CutLinkTest {
     List<String> users = IntStream.range(0, 6).mapToObj(index -> "nurse-" + index).toList();
     scenario.awaitResult(scenario.administrator.createTeam("east"));
     for (String team : TEAMS) {
-      users.forEach(
-          user -> scenario.awaitResult(administrator.setMembership(team, user, true)));
+      users.forEach(user -> scenario.awaitResult(administrator.setMembership(team, user, true)));
     }
     scenario.importPatient("p1", TEAMS.toArray(String[]::new));
     scenario.scheduler.runFor(20_000);

@@ -6,10 +6,12 @@ import io.epochsync.cluster.ClusterNode;
 import io.epochsync.cluster.api.AdminCall;
 import io.epochsync.cluster.api.ExportService;
 import io.epochsync.cluster.api.GatedResponse;
+import io.epochsync.consensus.simulated.SimulatedNetwork;
 import io.epochsync.core.recovery.ExportCursor;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ErrorCode;
 import io.epochsync.protocol.Limits;
+import io.epochsync.simulation.cluster.SimulatedNode;
 import io.epochsync.simulation.cluster.SimulatedSocket;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -43,6 +45,29 @@ final class InterruptedCallTest {
     runCall("stop", stop);
 
     assertThat(cursors.stream().map(this::isExpired).distinct()).hasSize(1);
+  }
+
+  @Test
+  void overlappingStartAndStopLeaveAllStreamsRecordingOrNone() {
+    scenario.scheduler.runFor(20_000);
+    scenario
+        .cluster
+        .getNetwork()
+        .setConditions(new SimulatedNetwork.Conditions(20_000, 0, 0, 0, 0));
+    for (SimulatedNode first : scenario.cluster.getNodes()) {
+      for (SimulatedNode second : scenario.cluster.getNodes()) {
+        for (int delayMillis = 0; delayMillis < 300; delayMillis += 10) {
+          String key = "start" + first.getId() + second.getId() + delayMillis;
+          var start = first.getProcess().getExportService().startExport(createCall(key));
+          scenario.scheduler.runFor(delayMillis);
+          scenario.awaitResult(
+              second.getProcess().getExportService().stopExport(AdminCall.of("admin")));
+          scenario.awaitResult(start);
+
+          assertThat(startExport(key).stream().map(this::isExpired).distinct()).as(key).hasSize(1);
+        }
+      }
+    }
   }
 
   @Test
@@ -103,8 +128,11 @@ final class InterruptedCallTest {
   }
 
   private <T> T runCall(String key, Change<T> change) {
-    AdminCall call = new AdminCall("admin", key, 0, AdminCall.NO_EXPIRY, () -> false);
-    return scenario.awaitResult(change.apply(scenario.leader.getProcess(), call));
+    return scenario.awaitResult(change.apply(scenario.leader.getProcess(), createCall(key)));
+  }
+
+  private static AdminCall createCall(String key) {
+    return new AdminCall("admin", key, 0, AdminCall.NO_EXPIRY, () -> false);
   }
 
   private List<ExportCursor> startExport(String key) {

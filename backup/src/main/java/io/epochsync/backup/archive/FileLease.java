@@ -3,8 +3,9 @@ package io.epochsync.backup.archive;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
 import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
@@ -24,14 +25,16 @@ final class FileLease implements WriterLock {
   private static final String DIRECTORY = ".lease";
   private static final int RENEWALS_PER_TIMEOUT = 5;
 
-  /** A file has {@code PID@HOST} and a random ID, or nothing once the lease is released. */
+  /** A file has {@code PID@SCOPE} and a random ID, or nothing once the lease is released. */
   private static final Pattern HOLDER_PATTERN = Pattern.compile("([0-9]{1,18})@(\\S+) \\S+");
 
-  private static final String PROCESS_NAME = ManagementFactory.getRuntimeMXBean().getName();
+  /** Processes with the same scope see each other's IDs. */
+  static final String PROCESS_SCOPE = readProcessScope();
 
   private final FileStore store;
   private final long renewalNanos;
-  private final String holder = PROCESS_NAME + " " + UUID.randomUUID();
+  private final String holder =
+      ProcessHandle.current().pid() + "@" + PROCESS_SCOPE + " " + UUID.randomUUID();
   private final ScheduledExecutorService renewer =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().daemon().name("backup-lease").factory());
@@ -70,6 +73,16 @@ final class FileLease implements WriterLock {
     }
   }
 
+  /** Returns the boot and the PID namespace, or a unique value where Linux's files are missing. */
+  private static String readProcessScope() {
+    try {
+      return Files.readString(Path.of("/proc/sys/kernel/random/boot_id")).strip()
+          + Files.readSymbolicLink(Path.of("/proc/self/ns/pid"));
+    } catch (IOException _) {
+      return UUID.randomUUID().toString();
+    }
+  }
+
   private synchronized void takeOver() throws IOException {
     generation = findLastGeneration(store.listFiles(DIRECTORY));
     byte[] content = store.readFile(DIRECTORY + "/" + generation);
@@ -81,12 +94,12 @@ final class FileLease implements WriterLock {
     createNextFile(holder);
   }
 
-  /** Returns whether the lease is released, or its process on this host has exited. */
+  /** Returns whether the lease is released, or its process in this scope has exited. */
   private static boolean hasEnded(String content) {
     Matcher matcher = HOLDER_PATTERN.matcher(content);
     return content.isEmpty()
         || (matcher.matches()
-            && PROCESS_NAME.endsWith("@" + matcher.group(2))
+            && PROCESS_SCOPE.equals(matcher.group(2))
             && ProcessHandle.of(Long.parseLong(matcher.group(1))).isEmpty());
   }
 

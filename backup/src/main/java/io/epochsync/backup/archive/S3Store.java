@@ -29,7 +29,7 @@ record S3Store(S3Client client, String bucket, String prefix) implements FileSto
   private static final int PRECONDITION_FAILED = 412;
   private static final Duration LEASE_TIMEOUT = Duration.ofSeconds(10);
 
-  static S3Store open(String target, S3ClientBuilder builder) throws IOException {
+  static FileStore open(String target, S3ClientBuilder builder) throws IOException {
     String[] parts = target.substring(SCHEME.length()).replaceAll("/+$", "").split("/", 2);
     if (parts[0].isEmpty()) {
       throw new IllegalArgumentException("the target " + target + " names no bucket");
@@ -47,7 +47,8 @@ record S3Store(S3Client client, String bucket, String prefix) implements FileSto
                       ? RequestChecksumCalculation.WHEN_REQUIRED
                       : RequestChecksumCalculation.WHEN_SUPPORTED)
               .build();
-      return new S3Store(client, parts[0], parts.length == 1 ? "" : parts[1] + "/");
+      return new LockCheckingStore(
+          new S3Store(client, parts[0], parts.length == 1 ? "" : parts[1] + "/"));
     } catch (SdkException e) {
       throw new IOException("cannot open " + target + ": " + e.getMessage(), e);
     }

@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -46,12 +49,45 @@ class FileLeaseTest {
 
   @Test
   void leaseOfAnExitedProcessOfThisHostIsFreeWithoutItsTimeout() throws IOException {
-    String host = ManagementFactory.getRuntimeMXBean().getName().split("@", 2)[1];
-    store.createFile(".lease/7", (Integer.MAX_VALUE + "@" + host + " id").getBytes(UTF_8));
+    store.createFile(
+        ".lease/7", (Integer.MAX_VALUE + "@" + FileLease.PROCESS_SCOPE + " id").getBytes(UTF_8));
 
     try (var _ = FileLease.acquire(store, LONG_TIMEOUT)) {
       assertThat(store.listFiles(".lease")).containsExactly("8");
     }
+  }
+
+  @Test
+  void scopeOfAProcessIdHasItsNamespace() throws IOException {
+    assertThat(FileLease.PROCESS_SCOPE)
+        .contains(Files.readSymbolicLink(Path.of("/proc/self/ns/pid")).toString());
+  }
+
+  @Test
+  void replacedHolderChangesNoFile() throws IOException {
+    store.createFile("backup/old", new byte[1]);
+    InvocationHandler handler =
+        (_, method, arguments) ->
+            method.getName().equals("lockForWriting")
+                ? FileLease.acquire(store, SHORT_TIMEOUT)
+                : method.invoke(store, arguments);
+    FileStore leased =
+        new LockCheckingStore(
+            (FileStore)
+                Proxy.newProxyInstance(
+                    getClass().getClassLoader(), new Class<?>[] {FileStore.class}, handler));
+    WriterLock lock = leased.lockForWriting();
+    store.createFile(".lease/" + Integer.MAX_VALUE, new byte[0]);
+    Tasks.sleepMillis(SHORT_TIMEOUT.toMillis());
+
+    assertThatThrownBy(() -> leased.createFile("backup/new", new byte[1]))
+        .hasMessageContaining("another backup is writing");
+    assertThatThrownBy(() -> leased.replaceFile("backup/head", new byte[1]))
+        .hasMessageContaining("another backup is writing");
+    assertThatThrownBy(() -> leased.deleteFiles("backup", List.of("old")))
+        .hasMessageContaining("another backup is writing");
+    lock.close();
+    assertThat(store.listFiles("backup")).containsExactly("old");
   }
 
   @ParameterizedTest

@@ -1,5 +1,7 @@
 package io.epochsync.cluster.data.export;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.epochsync.cluster.ClusterView;
 import io.epochsync.cluster.RpcTypes;
 import io.epochsync.cluster.api.AdminCall;
@@ -16,6 +18,7 @@ import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.command.Command;
 import io.epochsync.core.export.BackupCatalog;
 import io.epochsync.core.model.Hashes;
+import io.epochsync.core.model.Lists;
 import io.epochsync.core.recovery.ExportCursor;
 import io.epochsync.core.recovery.RestoreBatch;
 import io.epochsync.protocol.ApiException;
@@ -149,15 +152,35 @@ public final class NodeExportService implements ExportService {
     }
     return adminRouter
         .executeOnce(call, hashes, ORDERING_PARTITION, setting)
-        .thenCompose(_ -> router.callLeader(ORDERING_PARTITION, READ_SETTING, PartitionCall.EMPTY))
+        .thenCompose(_ -> readSetting())
         .thenCompose(
             current ->
-                Futures.callAll(
-                    router.listPartitions().stream()
-                        .filter(partition -> partition != ORDERING_PARTITION)
-                        .filter(_ -> current.equals(setting))
-                        .toList(),
-                    partition -> adminRouter.executeOnce(call, hashes, partition, setting)))
-        .thenAccept(_ -> {});
+                current.equals(setting)
+                    ? Futures.callAll(
+                            listOtherPartitions(),
+                            partition -> adminRouter.executeOnce(call, hashes, partition, setting))
+                        .thenCompose(_ -> repairSetting(call, setting))
+                    : completedFuture(null));
+  }
+
+  /** The commits of {@code written} can have overtaken those of a later call. */
+  private CompletableFuture<Void> repairSetting(AdminCall call, Command.SetExport written) {
+    return readSetting()
+        .thenCompose(
+            current ->
+                current.equals(written)
+                    ? completedFuture(null)
+                    : Futures.callAll(
+                            listOtherPartitions(),
+                            partition -> adminRouter.executeCommand(call, partition, current))
+                        .thenCompose(_ -> repairSetting(call, current)));
+  }
+
+  private CompletableFuture<Command.SetExport> readSetting() {
+    return router.callLeader(ORDERING_PARTITION, READ_SETTING, PartitionCall.EMPTY);
+  }
+
+  private List<Integer> listOtherPartitions() {
+    return Lists.subtract(router.listPartitions(), List.of(ORDERING_PARTITION));
   }
 }

@@ -297,21 +297,24 @@ public final class PartitionRouter {
     }
 
     private void receiveResponse(int node, ByteReader reader) {
-      Status status = reader.readEnum(STATUSES);
-      if (status == Status.OK) {
-        hints.recordResponse(partition, node, node);
-        result.complete(call.responseCodec().read(reader));
-      } else if (status == Status.TOO_LARGE) {
-        retryUnknownOutcome(new ApiException(ErrorCode.TOO_LARGE, reader.readString()));
-      } else if (status == Status.RELAY_FAILED) {
-        hints.recordResponse(partition, node, RaftGroup.NO_LEADER);
-        retryUnknownOutcome(new UnavailableException(reader.readString()));
-      } else if (status == Status.OVERLOADED) {
-        retryUnknownOutcome(
-            ApiException.createOverload(reader.readString(), 1_000 * reader.readVarint()));
-      } else {
-        hints.recordResponse(partition, node, (int) reader.readSignedVarint());
-        retry(new UnavailableException("partition " + partition + " has no reachable leader"));
+      switch (reader.readEnum(STATUSES)) {
+        case OK -> {
+          hints.recordResponse(partition, node, node);
+          result.complete(call.responseCodec().read(reader));
+        }
+        case TOO_LARGE ->
+            retryUnknownOutcome(new ApiException(ErrorCode.TOO_LARGE, reader.readString()));
+        case RELAY_FAILED -> {
+          hints.recordResponse(partition, node, RaftGroup.NO_LEADER);
+          retryUnknownOutcome(new UnavailableException(reader.readString()));
+        }
+        case OVERLOADED ->
+            retryUnknownOutcome(
+                ApiException.createOverload(reader.readString(), 1_000 * reader.readVarint()));
+        case NOT_LEADER -> {
+          hints.recordResponse(partition, node, (int) reader.readSignedVarint());
+          retry(new UnavailableException("partition " + partition + " has no reachable leader"));
+        }
       }
     }
 
