@@ -1,7 +1,7 @@
 // A team is hidden after maxOfflineDuration, also if the clock is set back over the time for which the client was closed.
 import { assertTrue, runScenarios, sleep } from '../harness/index.mjs';
 
-const MAX_OFFLINE_MILLIS = 15_000;
+const MAX_OFFLINE_MILLIS = 30_000;
 
 const createScenario = (setsClockBack) => async (cluster, kind) => {
   const { patient, device } = await cluster.createFixture(kind, {
