@@ -1,6 +1,5 @@
 import type { ClientEvents } from '../listeners.js';
 import type { StateEvent } from '../protocol/events.js';
-import { getKeyMillis } from '../protocol/keys.js';
 import type { Mutation, MutationResult, WriteStatus } from '../protocol/mutation.js';
 import type { Operation } from '../protocol/operations.js';
 import type { WriteBatch } from '../store/store.js';
@@ -23,8 +22,6 @@ export interface Answer<Result> {
 }
 
 const RETENTION_MILLIS = 72 * 3600 * 1000;
-/** The server may have forgotten an older key. */
-const KEY_RETENTION_MILLIS = 14 * 24 * 3600 * 1000;
 const MAX_RETAINED_COUNT = 10_000;
 const PURGED_RESULT: MutationResult = { status: 'rejected', reason: 'purged' };
 
@@ -216,7 +213,7 @@ export class WriteTracker {
           mutation = this.resolveMutation(mutation, result);
         }
       }
-      if (mutation && result.status === 'unknown' && this.isLostIfUnknown(requested)) {
+      if (mutation && isAppliedWriteLost(answer) && !requested.wasReplayed) {
         this.queue.put((mutation = { ...mutation, wasReplayed: true }));
         restoredPatients.add(mutation.patient);
       }
@@ -419,15 +416,6 @@ export class WriteTracker {
     return Math.abs(this.getNowMillis() - retainedAtMillis) > RETENTION_MILLIS;
   }
 
-  /** Returns whether `mutation` is applied, and is lost if the server does not know its key. */
-  private isLostIfUnknown({ key, result, wasReplayed }: QueuedMutation): boolean {
-    return (
-      result?.status === 'applied' &&
-      !wasReplayed &&
-      this.getNowMillis() - getKeyMillis(key) < KEY_RETENTION_MILLIS
-    );
-  }
-
   /** Removes a retained `mutation`, and erases the operations of any other. */
   private eraseText(mutation: QueuedMutation): void {
     if (isRetained(mutation)) {
@@ -573,6 +561,13 @@ export class WriteTracker {
 
 export function isDependencyLost({ result }: Answer<MutationResult>): boolean {
   return result.status === 'retry' && result.reason === 'dependency_lost';
+}
+
+/** Returns whether the server lacks the key of an applied write, and cannot have forgotten it. */
+function isAppliedWriteLost({ mutation, result }: Answer<WriteStatus>): boolean {
+  return (
+    mutation.result?.status === 'applied' && result.status === 'unknown' && !result.mayHaveExpired
+  );
 }
 
 /** Returns whether `answer` says that the device may no longer see the patient of an answered write. */

@@ -86,7 +86,12 @@ export interface AwaitingWrite {
 
 /** The answer of the status call for one write. It is `unknown` if the server does not have the key. */
 export type WriteStatus =
-  MutationResult | (Omit<MutationResult, 'status'> & { readonly status: 'unknown' });
+  | MutationResult
+  | (Omit<MutationResult, 'status'> & {
+      readonly status: 'unknown';
+      /** Whether the server may have applied the key and then forgotten it. */
+      readonly mayHaveExpired?: boolean;
+    });
 
 /** Validates and copies `edit`. Throws a `TypeError` or `RangeError` that names the invalid member. */
 export function validateEdit(edit: Edit): ValidEdit {

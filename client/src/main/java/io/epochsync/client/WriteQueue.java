@@ -214,7 +214,9 @@ final class WriteQueue {
             boolean isApplied = write.hasStatus(Status.APPLIED);
             boolean isLost =
                 status.result() == null
-                    && (isApplied ? replayer.isLostIfUnknown(write) : write.hasStatus(Status.HELD));
+                    && (isApplied
+                        ? !status.mayHaveExpired() && !replayer.wasReplayed(write)
+                        : write.hasStatus(Status.HELD));
             if (isLost && isApplied) {
               restoredPatients.add(patient);
             } else if (isLost) {

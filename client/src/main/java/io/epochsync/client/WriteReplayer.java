@@ -16,7 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -26,8 +25,6 @@ import java.util.function.Predicate;
  * ones. Except for {@link #takeRequeuedWrites}, its methods run inside a transaction.
  */
 final class WriteReplayer {
-  private static final long KEY_RETENTION_MILLIS = TimeUnit.DAYS.toMillis(14);
-
   private final SyncContext context;
   private final DependencyTracker tracker;
   private final Consumer<LocalWrite> requeueListener;
@@ -49,17 +46,6 @@ final class WriteReplayer {
     List<LocalWrite> writes = new ArrayList<>(requeuedWrites);
     requeuedWrites.clear();
     return writes;
-  }
-
-  /**
-   * Returns whether the applied {@code write} is lost if the server does not know its key. The
-   * server may have forgotten an older one.
-   */
-  boolean isLostIfUnknown(LocalWrite write) {
-    long ageMillis =
-        context.runtime.scheduler().getWallClockMillis()
-            - MutationFactory.getKeyMillis(write.mutation().key());
-    return !wasReplayed(write) && ageMillis < KEY_RETENTION_MILLIS;
   }
 
   /** Unless {@code result} is a duplicate, a further restore can lose {@code write} again. */

@@ -146,7 +146,9 @@ final class SqliteStorageTest {
 
     client.queue.storeStatuses(
         client.listWrites(),
-        List.of(new WriteStatus(MutationResult.refused(MutationResult.Reason.CONFLICT), List.of())),
+        List.of(
+            new WriteStatus(
+                MutationResult.refused(MutationResult.Reason.CONFLICT), List.of(), false)),
         Set.of());
     client.context.storage.completeErasure();
 

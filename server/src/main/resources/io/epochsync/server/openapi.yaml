@@ -1142,6 +1142,7 @@ components:
       properties:
         key: {type: string}
         status: {enum: [applied, held, rejected, retry, unknown], description: Only a status call returns unknown.}
+        mayHaveExpired: {type: boolean, description: Only with unknown. True if the server may have applied this device's key and forgotten it. Otherwise absent.}
         version: {type: integer, format: int64}
         duplicate: {type: boolean}
         conflicts: {type: array, items: {$ref: "#/components/schemas/Conflict"}}

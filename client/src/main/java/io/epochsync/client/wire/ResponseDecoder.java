@@ -169,6 +169,7 @@ public final class ResponseDecoder {
     List<String> purgedRecords = Collections.emptyList();
     long version = 0;
     boolean duplicate = false;
+    boolean mayHaveExpired = false;
     List<MutationResult.Conflict> conflicts = Collections.emptyList();
     String detail = null;
     for (String name = nextMember(parser); name != null; name = nextMember(parser)) {
@@ -178,20 +179,22 @@ public final class ResponseDecoder {
         case "purgedRecords" -> purgedRecords = readArray(parser, ResponseDecoder::readString);
         case "version" -> version = parser.getLongValue();
         case "duplicate" -> duplicate = parser.getBooleanValue();
+        case "mayHaveExpired" -> mayHaveExpired = parser.getBooleanValue();
         case "conflicts" -> conflicts = readArray(parser, ResponseDecoder::readConflict);
         case "detail" -> detail = readString(parser);
         default -> parser.skipChildren();
       }
     }
     if (statusName.equals("unknown")) {
-      return new WriteStatus(null, purgedRecords);
+      return new WriteStatus(null, purgedRecords, mayHaveExpired);
     }
     MutationResult.Status status =
         requireMember(WireName.find(MutationResult.Status.values(), statusName), "status");
     return new WriteStatus(
         MutationResult.createFromResponse(
             status, reasonName, version, duplicate, conflicts, detail, purgedRecords),
-        purgedRecords);
+        purgedRecords,
+        false);
   }
 
   private static AwaitingWrite readAwaitingWrite(JsonParser parser) throws IOException {

@@ -1,5 +1,6 @@
 package io.epochsync.core.patient;
 
+import io.epochsync.core.model.Author;
 import io.epochsync.core.model.Hashes;
 import io.epochsync.core.model.Invariants;
 import io.epochsync.protocol.ByteReader;
@@ -194,6 +195,13 @@ public final class PatientImage {
     PackedKey packed = PackedKey.of(key);
     loadPages(() -> ledger.getKeyTable().findUnloadedPages(packed));
     return ledger.findOutcome(packed, initialHorizonMillis);
+  }
+
+  /** As {@link WriteView#mayHaveExpired}, for a {@code key} that {@link #findOutcome} lacks. */
+  public boolean mayHaveExpired(String key, Author author, long initialHorizonMillis) {
+    long keyMillis = IdempotencyKeys.getTimestamp(key);
+    return keyMillis < initialHorizonMillis
+        || ledger.getKeyTable().mayHaveExpired(keyMillis, hashes.hashAuthor(author));
   }
 
   /**

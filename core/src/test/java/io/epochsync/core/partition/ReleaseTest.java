@@ -169,7 +169,7 @@ final class ReleaseTest extends PatientFixture {
         .isEqualTo(HeldWrite.COPIED_RESULT);
     assertThat(
             WriteStatus.read(
-                cluster.getTeam(home).findCopy("p1").getImage(), 0, "a", Stream.empty()))
+                cluster.getTeam(home).findCopy("p1").getImage(), 0, NURSE, "a", Stream.empty()))
         .isEqualTo(new WriteStatus(HeldWrite.COPIED_RESULT, List.of()));
     assertThat(findReview("a").held().operations())
         .isEqualTo(Operations.of(updateChart("dose", 5)));

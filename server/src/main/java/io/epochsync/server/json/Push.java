@@ -25,6 +25,8 @@ public record Push(List<Entry> entries, List<Mutation> mutations) {
       JsonOutput.compileFragment(",'duplicate':true,'conflicts':[");
   private static final byte[] NOT_DUPLICATE =
       JsonOutput.compileFragment(",'duplicate':false,'conflicts':[");
+  private static final byte[] MAY_HAVE_EXPIRED =
+      JsonOutput.compileFragment(",'mayHaveExpired':true");
 
   /** A mutation's key and, if the parser refused the mutation, its result. */
   public record Entry(String key, @Nullable MutationResult rejection) {}
@@ -74,6 +76,9 @@ public record Push(List<Entry> entries, List<Mutation> mutations) {
       output.writeSeparator();
       if (status.result() == null) {
         output.writeRaw(KEY).writeString(keys.get(index)).writeMember("status", "unknown");
+        if (status.mayHaveExpired()) {
+          output.writeRaw(MAY_HAVE_EXPIRED);
+        }
         closeResult(output, status.purgedRecords());
       } else {
         writeResult(

@@ -2,6 +2,7 @@ package io.epochsync.server.json;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochsync.core.partition.WriteStatus;
 import io.epochsync.protocol.Mutation;
 import io.epochsync.protocol.MutationResult;
 import io.epochsync.protocol.Operation;
@@ -33,6 +34,21 @@ final class PushFormatTest {
     assertThat(PushFormat.JSON.guessFirstTeam(json)).isEqualTo("north");
     assertThat(PushFormat.BINARY.guessFirstTeam(PushCodec.encodePush(List.of(mutation))))
         .isEqualTo("north");
+  }
+
+  @Test
+  void unknownStatusHasMayHaveExpiredOnlyIfItIsTrue() {
+    byte[] body =
+        Push.encodeStatuses(
+            List.of("a", "b"),
+            List.of(
+                new WriteStatus(null, List.of("r"), true),
+                new WriteStatus(null, List.of(), false)));
+
+    assertThat(new String(body, StandardCharsets.UTF_8).replace('"', '\''))
+        .isEqualTo(
+            "{'results':[{'key':'a','status':'unknown','mayHaveExpired':true,'purgedRecords':['r']},"
+                + "{'key':'b','status':'unknown'}]}");
   }
 
   @Test

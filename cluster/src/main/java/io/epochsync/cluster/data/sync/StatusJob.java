@@ -13,6 +13,7 @@ import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.directory.PatientEntry;
 import io.epochsync.core.directory.UserEntry;
 import io.epochsync.core.message.OutboxPosition;
+import io.epochsync.core.model.Author;
 import io.epochsync.core.model.TeamRef;
 import io.epochsync.core.partition.WriteStatus;
 import io.epochsync.core.patient.ContentSnapshot;
@@ -69,7 +70,8 @@ public final class StatusJob {
   private final long deadlineMillis;
 
   /** A write that names no purged record gets at most {@code maxPurgedCount} record IDs. */
-  record Query(String home, String patient, List<WriteQuery> writes, int maxPurgedCount) {}
+  record Query(
+      String home, String patient, Author author, List<WriteQuery> writes, int maxPurgedCount) {}
 
   /** {@code statuses} is empty if the home is moving. */
   record Answer(List<WriteStatus> statuses) {}
@@ -136,12 +138,18 @@ public final class StatusJob {
     }
     List<Integer> indexes = Objects.requireNonNull(indexesByPatient.get(patient));
     List<WriteQuery> queried = indexes.stream().map(writes::get).toList();
+    Author author = new Author(caller.user(), caller.device());
     return directories
         .callHomeLeader(
             patient,
             READ,
             home ->
-                new Query(home, patient, queried, Math.max(1, MAX_UNNAMED_RECORDS / writes.size())),
+                new Query(
+                    home,
+                    patient,
+                    author,
+                    queried,
+                    Math.max(1, MAX_UNNAMED_RECORDS / writes.size())),
             answer -> !answer.statuses.isEmpty())
         .thenApply(Answer::statuses)
         .exceptionally(
@@ -227,7 +235,11 @@ public final class StatusJob {
                             purgedKeys.contains(write.key())
                                 ? WRITE_PURGED
                                 : WriteStatus.read(
-                                    image, keyHorizonMillis, write.key(), write.streamRecords()))
+                                    image,
+                                    keyHorizonMillis,
+                                    query.author,
+                                    write.key(),
+                                    write.streamRecords()))
                     .map(status -> status.equals(PATIENT_PURGED) ? emptied : status)
                     .toList());
   }
