@@ -9,9 +9,13 @@ Found by an independent tester (a model). Eight concurrent imports of 7.2 MB, ea
   they are delivered, and otherwise refuses it.
 - **Same mistake.** A release ignored the shortage, and now gets 503. A reassignment copies a patient whose size the directory does not
   know, so a handoff above 4 MiB in total waits at its source while it does not fit.
+- **Failed attempt.** A handoff at first only compared its size with the free space. An independent tester (a model) showed that concurrent
+  handoffs passed that check together. Each step now reserves its log and rows. That still left only 179 MiB, so handoffs also leave room for the memtables.
 - **Rejected.** Refusing deliveries during a shortage, because revokes follow the mirrored writes in the same outboxes. A reservation
   by RPC, which would add a round trip to each write to a shared patient.
 - **Tests.** `CopyAdmissionTest`, `cases/memory/shared_imports_use_revoke_reserve`.
 - **Cost.** Two small messages a second between any two nodes. A node may use only its share of a disk's space, so a write is refused
   earlier than necessary. The patient of a waiting handoff takes no writes or purges. Speed was not measured.
 - **Left.** Handoffs of up to 4 MiB never wait, because they remove access. Very many of them can still fill a disk.
+  The operations of a patient run in order, so a purge or reassignment waits behind a handoff that lacks space. Cancelling that handoff would need a new
+  step in the directory, which was not built. `cases/memory/purge_behind_waiting_handoff` is expected to fail.

@@ -136,7 +136,20 @@ final class CopyAdmissionTest {
     scenario.scheduler.runFor(20_000);
     assertThat(assignment).isNotDone();
 
+    setSpareBytes(10 * SPACE_FOR_ONE_WRITE, scenario.cluster.getNodes());
+    scenario.awaitResult(assignment);
+  }
+
+  @Test
+  void handoffWaitsUntilItsNodesShareHasSpaceForTheLogAndTheRows() {
+    assertApplied("single", Operation.create("photo", createPhoto(900_000)));
     setSpareBytes(SPACE_FOR_ONE_WRITE, scenario.cluster.getNodes());
+
+    CompletableFuture<?> assignment = scenario.administrator.assignPatient("single", TEAMS);
+    scenario.scheduler.runFor(20_000);
+    assertThat(assignment).isNotDone();
+
+    setSpareBytes(2 * SPACE_FOR_ONE_WRITE + 5_000_000, scenario.cluster.getNodes());
     scenario.awaitResult(assignment);
   }
 

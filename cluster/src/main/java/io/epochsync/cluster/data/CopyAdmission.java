@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,6 +49,15 @@ public final class CopyAdmission {
   /** A handoff removes access too, so up to this total size it never waits. */
   private static final long MAX_UNCHECKED_HANDOFF_BYTES = 4 << 20;
 
+  /**
+   * With a share for each node, a large cluster would need many free gigabytes to move one patient.
+   */
+  private static final int MAX_HANDOFF_SHARES = 3;
+
+  /** What the log keeps, and the store's memtables, which no measurement of the disk includes. */
+  private static final long HANDOFF_RESERVE_BYTES =
+      ConsensusConfig.DEFAULT.minFreeDiskBytes() + (192 << 20);
+
   private static final RecordCodec<DiskSpace> CODEC = RecordCodec.of(DiskSpace.class);
 
   private final EventLoop loop;
@@ -61,17 +71,19 @@ public final class CopyAdmission {
 
   private record Demand(long requiredBytes, long availableBytes) {}
 
-  /** The space for the copies of one command. */
+  /** The space for the copies of one command, or of one step of a handoff. */
   public final class Grant {
     private final Map<Integer, Long> bytesByNode;
+    private final Map<Integer, Long> totalsByNode;
 
-    private Grant(Map<Integer, Long> bytesByNode) {
+    private Grant(Map<Integer, Long> bytesByNode, Map<Integer, Long> totalsByNode) {
+      this.totalsByNode = totalsByNode;
       this.bytesByNode = bytesByNode;
     }
 
     /** Returns the space at once. Further calls do nothing. */
     public void release() {
-      bytesByNode.forEach((node, bytes) -> disk.addReservedBytes(node, -bytes));
+      bytesByNode.forEach((node, bytes) -> totalsByNode.merge(node, -bytes, Long::sum));
       bytesByNode.clear();
     }
 
@@ -118,49 +130,67 @@ public final class CopyAdmission {
     }
 
     int nodeCount = view.getNodes().size();
+    return reserveBytes(
+        bytesByNode,
+        disk.writeBytesByNode,
+        space -> (space.freeBytes() - space.reserveBytes()) / nodeCount);
+  }
+
+  /**
+   * As {@link #reserveSpace}, for the first {@code teamCount} of the {@code remaining} copies of a
+   * handoff. It has committed, so it may use the reserve down to {@link #HANDOFF_RESERVE_BYTES}.
+   */
+  public @Nullable Grant reserveHandoffSpace(Copies remaining, int teamCount) {
+    if (remaining.teams().size() * remaining.byteCount() <= MAX_UNCHECKED_HANDOFF_BYTES
+        || announcementsByNode.isEmpty()) {
+      return null;
+    }
+
+    // A handoff that cannot finish must not use the space of those that can.
+    Map<Integer, Long> totalBytesByNode = new HashMap<>();
+    remaining
+        .teams()
+        .forEach(team -> addBytes(totalBytesByNode, team.partition(), remaining.byteCount()));
+    reserveBytes(totalBytesByNode, new HashMap<>(), CopyAdmission::getHandoffBytes).release();
+
+    Map<Integer, Long> bytesByNode = new HashMap<>();
+    for (TeamRef team : remaining.teams().subList(0, teamCount)) {
+      addBytes(bytesByNode, team.partition(), DESTINATION_FACTOR * remaining.byteCount());
+    }
+    int shareCount = Math.min(view.getNodes().size(), MAX_HANDOFF_SHARES);
+    return reserveBytes(
+        bytesByNode, disk.handoffBytesByNode, space -> getHandoffBytes(space) / shareCount);
+  }
+
+  private static long getHandoffBytes(DiskSpace space) {
+    return space.freeBytes() - Math.min(space.reserveBytes(), HANDOFF_RESERVE_BYTES);
+  }
+
+  /**
+   * Adds {@code bytesByNode} to {@code totalsByNode}, each of which {@code getLimit} bounds, or
+   * throws {@link ApiException}.
+   */
+  private Grant reserveBytes(
+      Map<Integer, Long> bytesByNode,
+      Map<Integer, Long> totalsByNode,
+      ToLongFunction<DiskSpace> getLimit) {
     Map<Integer, Demand> unmetDemands = new TreeMap<>();
     bytesByNode.forEach(
         (node, bytes) -> {
-          long reservedBytes = disk.addReservedBytes(node, bytes);
-          DiskSpace space = getSpace(node);
-          long availableBytes =
-              (space.freeBytes() - space.reserveBytes()) / nodeCount - reservedBytes;
+          long reservedBytes = totalsByNode.merge(node, bytes, Long::sum) - bytes;
+          long availableBytes = getLimit.applyAsLong(getSpace(node)) - reservedBytes;
           if (bytes > availableBytes) {
             unmetDemands.put(node, new Demand(bytes, availableBytes));
           }
         });
 
-    Grant grant = new Grant(bytesByNode);
+    Grant grant = new Grant(bytesByNode, totalsByNode);
     ApiException refusal = findRefusal(unmetDemands);
     if (refusal != null) {
       grant.release();
       throw refusal;
     }
     return grant;
-  }
-
-  /**
-   * Returns why a handoff with {@code copies} must wait, or null. It has committed, so it may use
-   * the reserve down to the part that the log keeps.
-   */
-  public @Nullable ApiException findHandoffRefusal(Copies copies) {
-    if (copies.teams().size() * copies.byteCount() <= MAX_UNCHECKED_HANDOFF_BYTES) {
-      return null;
-    }
-    Map<Integer, Long> bytesByNode = new HashMap<>();
-    copies.teams().forEach(team -> addBytes(bytesByNode, team.partition(), copies.byteCount()));
-    Map<Integer, Demand> unmetDemands = new TreeMap<>();
-    bytesByNode.forEach(
-        (node, bytes) -> {
-          DiskSpace space = getSpace(node);
-          long availableBytes =
-              space.freeBytes()
-                  - Math.min(space.reserveBytes(), ConsensusConfig.DEFAULT.minFreeDiskBytes());
-          if (bytes > availableBytes) {
-            unmetDemands.put(node, new Demand(bytes, availableBytes));
-          }
-        });
-    return findRefusal(unmetDemands);
   }
 
   void announceSpace() {

@@ -8,7 +8,12 @@ import java.util.function.Supplier;
 /** A node's own disk space, and what its shards have reserved on all nodes. Thread-safe. */
 public final class DiskPool {
   private final Supplier<Optional<DiskSpace>> space;
-  private final Map<Integer, Long> reservedBytesByNode = new ConcurrentHashMap<>();
+
+  /** By node, the space of admitted writes. */
+  final Map<Integer, Long> writeBytesByNode = new ConcurrentHashMap<>();
+
+  /** The same for running handoffs. The handoff of an import must not wait for that import. */
+  final Map<Integer, Long> handoffBytesByNode = new ConcurrentHashMap<>();
 
   /** {@code space} returns the latest measurement, if any. It must not block. */
   public DiskPool(Supplier<Optional<DiskSpace>> space) {
@@ -17,10 +22,5 @@ public final class DiskPool {
 
   Optional<DiskSpace> findSpace() {
     return space.get();
-  }
-
-  /** Adds {@code byteCount}, which can be negative, and returns the previous sum. */
-  long addReservedBytes(int node, long byteCount) {
-    return reservedBytesByNode.merge(node, byteCount, Long::sum) - byteCount;
   }
 }

@@ -227,22 +227,32 @@ public final class HandoffSender {
       if (recipients.isEmpty() || chunks.isEmpty()) {
         return completedFuture(null);
       }
-      ApiException refusal =
-          copyAdmission.findHandoffRefusal(
-              new Copies(
-                  listRecipients(role).stream().map(Handoff.Recipient::team).toList(),
-                  chunks.stream().mapToLong(ContentChunk::countBytes).sum()));
-      lacksDiskSpace = refusal != null;
-      if (refusal != null) {
+      CopyAdmission.Grant diskSpace;
+      try {
+        diskSpace =
+            copyAdmission.reserveHandoffSpace(
+                new Copies(
+                    listRecipients(role).stream().map(Handoff.Recipient::team).toList(),
+                    chunks.stream().mapToLong(ContentChunk::countBytes).sum()),
+                recipients.size());
+        lacksDiskSpace = false;
+      } catch (ApiException refusal) {
+        lacksDiskSpace = true;
         return failedFuture(refusal);
       }
-      return Futures.callAll(
+
+      CompletableFuture<?> transfers =
+          Futures.callAll(
               recipients,
               recipient ->
                   new Transfer(recipient, chunks, queue)
                       .start()
-                      .thenApply(_ -> remaining.remove(recipient)))
-          .thenCompose(_ -> sendExport(role, chunks, queue));
+                      .thenApply(_ -> remaining.remove(recipient)));
+      if (diskSpace != null) {
+        // A failed transfer sends nothing more, and its repeat reserves again.
+        diskSpace.releaseAfter(transfers.handle((_, _) -> true));
+      }
+      return transfers.thenCompose(_ -> sendExport(role, chunks, queue));
     }
 
     /**
