@@ -1,8 +1,12 @@
-# Concurrent reassignments use the disk's reserve (open)
+# Concurrent reassignments used the disk's reserve
 
 An independent tester (a model) found it. Eight patients of 7 MB were assigned to 64 teams at once, on disks of 1,200 MiB. The disks fell to
-between 25 and 80 MiB, and the removal of those patients from all teams then got 503. Pulls of another team went on.
+between 25 and 80 MiB. Pulls of another team went on.
 
-- **Cause,** by reading. `CopyAdmission.findHandoffRefusal` compares each handoff alone with the announced free space, and reserves nothing.
-- **Not fixed.** No fix was tried. A handoff could keep a `Grant` for its remaining copies, as a push does.
-- **Test.** `cases/memory/reassignments_use_disk_reserve`, which is expected to fail.
+- **Cause.** [`CopyAdmission`](bug-shared-imports-use-disk-reserve.md) compared each handoff alone with the announced free space, and reserved nothing.
+- **Fix.** Each step of a handoff reserves its log and rows, and leaves 448 MiB. The lowest free space of the tester's case was then 590 MiB.
+- **Failed attempt.** With a limit of 256 MiB, only 179 MiB remained. No measurement of the disk includes the store's memtables.
+- **Tests.** `CopyAdmissionTest.handoffWaitsUntilItsNodesShareHasSpaceForTheLogAndTheRows`, `cases/memory/reassignments_use_disk_reserve`.
+- **Cost.** A large handoff waits at more free space than it needs.
+- **Left.** The removal of those patients from all teams still gets 503 until space is freed, because it waits behind the handoff.
+  `cases/memory/purge_behind_waiting_handoff` is expected to fail.

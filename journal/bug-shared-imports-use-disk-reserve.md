@@ -9,8 +9,7 @@ Found by an independent tester (a model). Eight concurrent imports of 7.2 MB, ea
   they are delivered, and otherwise refuses it.
 - **Same mistake.** A release ignored the shortage, and now gets 503. A reassignment copies a patient whose size the directory does not
   know, so a handoff above 4 MiB in total waits at its source while it does not fit.
-- **Failed attempt.** A handoff at first only compared its size with the free space. An independent tester (a model) showed that concurrent
-  handoffs passed that check together. Each step now reserves its log and rows. That still left only 179 MiB, so handoffs also leave room for the memtables.
+- **Follow-up.** [Concurrent handoffs](bug-reassignments-use-disk-reserve.md) passed that check together.
 - **Rejected.** Refusing deliveries during a shortage, because revokes follow the mirrored writes in the same outboxes. A reservation
   by RPC, which would add a round trip to each write to a shared patient.
 - **Tests.** `CopyAdmissionTest`, `cases/memory/shared_imports_use_revoke_reserve`.
