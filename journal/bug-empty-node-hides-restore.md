@@ -6,9 +6,10 @@ An independent tester (a model) found it. Two nodes started on copies and one on
 
 **Fix.** A node that has started on an empty directory shows that only after it has caught up.
 
-**What remains.** A restore in place that skips unchanged files, as `rsync` does, keeps the marker if the node has not restarted since the copy. Files of release 0.3.0 have none. Both count as snapshots of
-block devices, so the first lost cursor closes the cluster. Renewing the marker periodically would detect the first, and was not tried.
+A restore in place that skips unchanged files, as `rsync` does, also kept the marker. It is now renewed every minute, so the restore must create the old one again.
 
-**Test.** `cases/recovery/undeclared_restore_serves_purged_data`
+**What remains.** Files of release 0.3.0 have no marker, and a restore in place can keep it if the node ran for under a minute after the copy. The first lost cursor closes those clusters.
+
+**Tests.** `cases/recovery/undeclared_restore_serves_purged_data` and `CopyMarkerTest`
 
 **Cost.** A moved node waits longer if all others that answer are empty.

@@ -20,7 +20,7 @@ digest of every entry for as long as cursors live, which was not built. Reviews 
 
 ## Tests
 
-`CursorRulesTest.resumedMemoryIsDetectedAfterNewWritesReuseThePositions` and `stepsOfTheLeadersClockLoseNoCursor`
+`CursorRulesTest.resumedMemoryIsDetectedAfterNewWritesReuseThePositions` and `stepsOfTheLeadersClockLoseNoCursor`. `resumedMemoryIsNotYetDetectedIfTheClockIsNotCorrected` expects the failure that remains.
 
 ## Cost
 

@@ -97,15 +97,6 @@ public final class Node implements AutoCloseable {
     }
   }
 
-  /** After a failure, the next start repeats the check for copied files. */
-  private static void renewMarker(CopyMarker marker) {
-    try {
-      marker.renewMarker();
-    } catch (IOException e) {
-      LOGGER.warn("cannot renew the marker file in {}", marker.dataDirectory(), e);
-    }
-  }
-
   private void startComponents(boolean createsCluster) throws IOException {
     TemporaryDirectoryCheck.requireExecutableFiles(Path.of(System.getProperty("java.io.tmpdir")));
     KernelCheck.checkSocketCalls();
@@ -143,7 +134,10 @@ public final class Node implements AutoCloseable {
             createsCluster,
             copyMarker.isCopy(),
             new DataPlanes(runtime.getMainLoop()::getMonotonicMillis, dataConfig));
-    var _ = clusterNode.awaitFileAdoption().thenRun(() -> renewMarker(copyMarker));
+    var _ =
+        clusterNode
+            .awaitFileAdoption()
+            .thenRun(() -> copyMarker.scheduleRenewals(checkExecutor, CopyMarker.RENEWAL_MILLIS));
     if (config.cluster().restoreName() != null) {
       clusterNode.declareRestore(config.cluster().restoreName());
     }

@@ -5,6 +5,7 @@ import static io.epochsync.core.testing.TestCluster.NURSE;
 import static io.epochsync.core.testing.TestCluster.SOUTH;
 import static io.epochsync.core.testing.TestReader.describeEvents;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochsync.core.command.Command;
 import io.epochsync.core.model.Author;
@@ -116,6 +117,22 @@ final class CursorRulesTest {
     assertEvents("resync HISTORY_CHANGED", "state p1 v1", "state p2 v1");
     reader.setPosition(new StartPosition.At(earlierCursor));
     assertEvents("change p2 v1");
+  }
+
+  /** Expected to fail: see the known issues in the README. */
+  @Test
+  void resumedMemoryIsNotYetDetectedIfTheClockIsNotCorrected() {
+    long snapshotIndex = cluster.getLeader(NORTH).getPartition().getAppliedIndex();
+    long snapshotMillis = cluster.getTimeMillis();
+    cluster.writeRecords(NORTH, "p1", CHART);
+    reader.pullAll();
+    cluster.truncateLog(NORTH.partition(), snapshotIndex);
+    cluster.advanceTime(snapshotMillis - cluster.getTimeMillis());
+    cluster.writeRecords(NORTH, "p2", CHART);
+
+    assertThatThrownBy(() -> assertEvents("resync HISTORY_CHANGED", "state p1 v1", "state p2 v1"))
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("resync HISTORY_CHANGED");
   }
 
   @Test

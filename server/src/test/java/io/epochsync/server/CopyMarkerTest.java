@@ -1,0 +1,36 @@
+package io.epochsync.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochsync.core.testing.Conditions;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class CopyMarkerTest {
+  @Test
+  void restoreInPlaceIsDetectedAfterARenewal(@TempDir Path directory) throws Exception {
+    CopyMarker marker = new CopyMarker(directory);
+    Path copiedMarker;
+    try (ScheduledExecutorService executor = Executors.newSingleThreadScheduledExecutor()) {
+      marker.scheduleRenewals(executor, 10);
+      Path[] firstMarker = new Path[1];
+      Conditions.waitUntil(
+          "a marker exists",
+          () -> {
+            firstMarker[0] = marker.listMarkers().stream().findFirst().orElse(null);
+            return firstMarker[0] != null;
+          });
+      copiedMarker = firstMarker[0];
+      Conditions.waitUntil("the marker is replaced", () -> Files.notExists(firstMarker[0]));
+    }
+    assertThat(marker.isCopy()).isFalse();
+
+    Files.createFile(copiedMarker);
+
+    assertThat(marker.isCopy()).isTrue();
+  }
+}
