@@ -22,8 +22,8 @@ With these changes, 758 of 760 seeds and all of 100 drills passed.
 newer copy of a shared patient, which [hides the patient](bug-older-copy-of-shared-patient.md) until the other copy is as new. I3 now permits an absent patient after such a removal, only
 at that instant and only while following.
 
-**Seed 3354 failed I6, and the model was wrong.** It kept the dependency's version from a write's first attempt. A replay then sent it without a version, after both keys had
-expired, so the server rightly counted it as missing and held the write. The model now knows the dependencies of every attempt.
+**Seed 3354 failed I6, and the check was right.** A replay sent a dependency without a version, after both keys had expired. The model was first relaxed to accept that,
+which hid [a bug](bug-clock-decides-key-expiry.md): the client had no reason to replay. The relaxation is undone, and the seed passes with the fix.
 
 The digest that replicas compare omits the directory, the held totals, the export's offset and field values. The simulation already compared every replica's
 values with the model, and now compares the other three at the end of a seed. They never differed. Adding them to the digest was rejected: it prevents no known

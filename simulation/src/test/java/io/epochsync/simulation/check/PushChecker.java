@@ -183,7 +183,7 @@ final class PushChecker {
     for (Dependency entry : Objects.requireNonNullElse(mutation.after(), List.<Dependency>of())) {
       if (logged.hasUnappliedSource(entry.key()) && writes.findVersion(entry.key()) > 0) {
         require(
-            write.unacknowledgedDependencies.contains(entry.key())
+            entry.version() == Dependency.UNACKNOWLEDGED
                 && writes.getTrace(entry.key()).mayBeForgotten(writes.getMaxEntryMillis()),
             "I6: an applied dependency counts as missing although it is acknowledged or recent");
         keys.add(entry.key());

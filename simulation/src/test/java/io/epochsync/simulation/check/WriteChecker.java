@@ -66,7 +66,6 @@ public final class WriteChecker {
     } else if (mutation.baseVersion() != write.mutation.baseVersion()) {
       write.rebasedAttempts.add(mutation);
     }
-    write.recordDependencies(mutation);
   }
 
   /**

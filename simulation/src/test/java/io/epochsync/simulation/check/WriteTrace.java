@@ -66,9 +66,6 @@ final class WriteTrace {
   /** The later attempts with another base version, as a replay sends them. */
   final List<Mutation> rebasedAttempts = new ArrayList<>();
 
-  /** The dependencies that an attempt has sent without a version, as a replay sends all. */
-  final Set<String> unacknowledgedDependencies = new HashSet<>();
-
   boolean isRejected;
 
   WriteTrace(Author author, Mutation mutation, long firstPushTime) {
@@ -79,12 +76,6 @@ final class WriteTrace {
         mutation.key().length() == UUID_LENGTH
             ? UUID.fromString(mutation.key()).getMostSignificantBits() >>> 16
             : NO_TIMESTAMP;
-  }
-
-  void recordDependencies(Mutation attempt) {
-    Objects.requireNonNullElse(attempt.after(), List.<Dependency>of()).stream()
-        .filter(entry -> entry.version() == Dependency.UNACKNOWLEDGED)
-        .forEach(entry -> unacknowledgedDependencies.add(entry.key()));
   }
 
   /** Adopts the base and {@code after} of the attempt that {@code logged} has held. */
