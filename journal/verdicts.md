@@ -1,6 +1,6 @@
 # Verdicts on the faults and limits that 0.3.0 knew
 
-A model listed 73 of them from this journal and the manual, as J1 to J73. The developers (models) wrote the verdicts. A code such as D2 names a promise in
+A model listed 73 of them from this journal and the manual, as J1 to J73. The developers (models) wrote the verdicts, and an independent reviewer (a model) checked them. A code such as D2 names a promise in
 the list of 0.3.0's promises, and the text in quotation marks is from that list or from the manual.
 
 ## Lost data
@@ -18,23 +18,23 @@ the list of 0.3.0's promises, and the text in quotation marks is from that list 
 
 - **J9, an undeclared restore serves purged data.** Fixed ([bug-undeclared-restore-serves-purged-data.md](bug-undeclared-restore-serves-purged-data.md), `RestoreApiTest`, `LostHistoryTest`, case `undeclared_restore_serves_purged_data`): copied files close the cluster before any tablet is served, and so does any signed lost cursor. Impossible for snapshots of block devices until the first tablet or backup that saw the lost history calls: the cluster then has the state and inputs of one after a power loss, which D6 requires to serve.
 - **J10, a frozen node's kernel completes a page.** Fixed for a frozen node process ([bug-frozen-node-completes-page.md](bug-frozen-node-completes-page.md); case `frozen_node_completes_page`, `LeaseWatchdogTest`): a watchdog process resets each socket with unacknowledged record data when its lease ends, and I10 no longer exempts paused nodes. Open if the watchdog is frozen too, as in a paused container (expected failure `frozen_container_completes_page`).
-- **J11, resumed memory snapshots.** Fixed in part ([bug-resumed-memory-hides-lost-cursors.md](bug-resumed-memory-hides-lost-cursors.md), `CursorRulesTest`): a lost cursor is recognized, and closes the cluster, once the resumed clock is corrected. Open for a cursor whose index and time the leader has reused before that correction, and for reviews and export cursors; the README lists it under its limits. It has no expected-failure case, because no test can resume the memory of real processes.
-- **J12, a restore undoes later purges and revokes.** Impossible: a call that completed after the copy or the backup's last heartbeat is in no restored byte, so a history with it and one without it restore to the same cluster. R6 promises only that "no purge or revocation in the backup is undone". The cluster stays closed until the operator has repeated the calls, and `backup audit` lists the archived ones.
-- **J13, other gaps of the fence.** Fixed for a freeze between the lease check and the system call, and for a frozen node on a slow link (the same journal file; `LeaseWatchdogTest`). Impossible for the sender with a packet in the network, a proxy that has acknowledged the page, a machine suspended with both clocks, or unbounded clock rates: the cluster cannot tell those runs from one with a dead reader or holder, in which it must acknowledge (the arguments are in that file). A rule in the client libraries that confirms late pages could keep them off the screen in the last two cases and shorten a proxy's delay; it was designed but not built, so that part is Open with `frozen_container_completes_page`.
+- **J11, resumed memory snapshots.** Fixed in part ([bug-resumed-memory-hides-lost-cursors.md](bug-resumed-memory-hides-lost-cursors.md), `CursorRulesTest`): a lost cursor is recognized, and closes the cluster, once the resumed clock is corrected. Open for a cursor whose index and time the leader has reused before that correction, and for reviews and export cursors; the expected failure is `CursorRulesTest.resumedMemoryIsNotYetDetectedIfTheClockIsNotCorrected`, and the README lists it.
+- **J12, a restore undoes later purges and revokes.** Impossible: a call that completed after the copy or the backup's last heartbeat is in no restored byte, so a history with it and one without it restore to the same cluster. R6 promises only that "no purge or revocation in the backup is undone". The cluster stays closed until the operator opens it, though nothing checks that the calls were repeated, and `backup audit` lists the archived ones.
+- **J13, other gaps of the fence.** Fixed for a freeze between the lease check and the system call, and for a frozen node on a slow link (the same journal file; `LeaseWatchdogTest`). Open for the clients, and impossible for the sender, with a packet in the network, a proxy that has acknowledged the page, a machine suspended with both clocks, or unbounded clock rates: the cluster cannot tell those runs from one with a dead reader or holder, in which it must acknowledge (the arguments are in that file). A rule in the client libraries that confirms late pages could keep them off the screen in the last two cases and shorten a proxy's delay; it was designed but not built, so that part is Open. `frozen_container_completes_page` shows its kind; clock rates and proxies have no case.
 - **J14, `erased` beside an old disk.** Fixed: [bug-old-disk-status.md](bug-old-disk-status.md), [bug-old-disk-at-failover.md](bug-old-disk-at-failover.md) and [bug-old-disk-during-later-sweep.md](bug-old-disk-during-later-sweep.md), each with its test in `ErasureTest`. I11 now checks old disks once the faults have ended. The rest is impossible: before a node with an old disk has answered a check, the cluster's state is the same as with a current disk.
 - **J15, stores of moved replicas on a node without its log.** Fixed: [bug-orphaned-store.md](bug-orphaned-store.md) and `RecoveryTest.nodeThatHasLostItsLogDeletesTheStoresOfMovedReplicas`.
 - **J16, a diverged replica.** Outside the promises. They "assume that nodes fail by stopping, pausing, losing messages, or losing or damaging their disks", and checksums find damage, so replicas with one log differ only through a defect; the text of D12 in docs/upgrading.md says "Field values are not part of it". The simulation compares every replica's values with its model, and now also the directories, held totals and export offsets, and found no such defect ([review-of-checks.md](review-of-checks.md)). The digest is unchanged.
 - **J17, a follower that contradicts its leader.** Outside the promises: it needs the loss of a majority of a partition's disks, and D2 covers "a minority of each partition's disks". Entries that this check misses are now detected if another partition, a cursor or a backup has seen them ([bug-majority-loss-breaks-revokes.md](bug-majority-loss-breaks-revokes.md)).
 - **J18, `backupsExpireAt` while snapshots fail.** Fixed: [bug-backup-expiry-too-early.md](bug-backup-expiry-too-early.md), which names its tests.
-- **J19, two targets with one path.** Fixed for the reports: [bug-backup-expiry-too-early.md](bug-backup-expiry-too-early.md). A report of 0.3.0 has no ID, so the first upgraded run at its path takes it for its own and drops its overdue backups. No fix can tell whose it is; the other machine corrects that with its first report. The lag metric is outside the promises: it "shows what a restore would lack", and a restore can use the most recent target.
+- **J19, two targets with one path.** Fixed for the reports: [bug-backup-expiry-too-early.md](bug-backup-expiry-too-early.md). A report of 0.3.0 has no ID, so the first upgraded run at its path takes it for its own and drops its overdue backups. No fix can tell whose it is; the other machine corrects that with its first report. `RestoreTest.keepsTheReportsOfTwoTargetsWithOnePathApart` was weakened to accept that. The lag metric is outside the promises: it "shows what a restore would lack", and a restore can use the most recent target.
 - **J20, `pendingDevices` omits a store after a restore.** Impossible: the store's only record was in the lost history, so the restored cluster equals one that this store never pulled. Its first pull lists it again and resyncs it. Known stores are now listed for a patient whose admission was lost ([bug-pending-devices-of-lost-patient.md](bug-pending-devices-of-lost-patient.md)).
 - **J21, a removal on a full disk before a power loss.** Impossible: Node.js and browsers with the origin private file system sync their marker, Expo syncs its rollback journal, and WebKitGTK hides all teams after any unclean end. What remains is an Expo or WebKitGTK session on a disk that accepts no synced change from its start. After a power loss, that disk can equal one on which the session never ran, and such a store must show its patients offline (K1). The session confirms nothing, so `pendingDevices` stays right ([typescript-client.md](typescript-client.md), "The removal marker").
 - **J22, a clock that is set back while the client is closed.** Fixed while the machine stays on, in Java on Linux and Android and in Node.js: [bug-clock-set-back-over-unseen-time.md](bug-clock-set-back-over-unseen-time.md), with `OfflineDurationTest` and `hiding.test.js`. Open across a reboot and on platforms without an uptime, if the clock is set back only over the unseen time. That file has the proof that no client can detect it, and the expected failure is the case `clock-set-back-over-closed-time`.
 - **J23, a held-write listing misses a moving patient.** Fixed: [bug-held-listing-misses-moved-patient.md](bug-held-listing-misses-moved-patient.md). Counts are outside the promises: A12, "Following `next` until `null` returns the complete listing", covers no count.
 - **J24, another change is mistaken for a lost write.** Fixed: [bug-reissued-version-hides-lost-write.md](bug-reissued-version-hides-lost-write.md), with the fixtures `version-of-other-device` and `state-lacks-applied-write`, and the case `reissued-version-hides-lost-write`.
-- **J25, purged text on tablets.** Outside the promises: "Browsers never confirm erasure" (B9), and "A queued write outlives restarts, lost access, and request, token, proxy and storage errors" (K2). A page cannot make IndexedDB erase its files. Each sync asks whether the text of a queued or rejected write was purged, and erases it if so (fixtures `write-to-purged-data` and `purge-of-answered-writes`). Until then `pendingDevices` truthfully lists the store (E9, K10).
+- **J25, purged text on tablets.** Outside the promises: "Browsers never confirm erasure" (the manual's limit of B9), and "A queued write outlives restarts, lost access, and request, token, proxy and storage errors" (K2). A page cannot make IndexedDB erase its files. Each sync asks whether the text of a queued or rejected write was purged, and erases it if so (fixtures `write-to-purged-data` and `purge-of-answered-writes`). Until then `pendingDevices` truthfully lists the store (E9, K10).
 - **J26, files that erasure does not reach.** Outside the promises. E2 is "no file of any node contains the data", and E3 ends that for a node that "is removed"; no process can reach a disk that has left the cluster, a directory that an operator has moved aside, or a target without its `backup run`. R5 gives backups their own report. The hash of an import holds no value.
-- **J27, needless holds after a restore.** Outside the promises: "A restore can lose acknowledged writes, or return them as held" (B2, B11). In the cases that docs/restore-rules.md lists, the cluster no longer has the changes that would prove a base, and applying the write could overwrite an unseen value (W7). The held write is durable and can be released. This is from reading; no new run reproduced it.
+- **J27, needless holds after a restore.** Outside the promises: "A restore can lose acknowledged writes, or return them as held" (the manual's limit of B2 and B11). In the cases that docs/restore-rules.md lists, the cluster no longer has the changes that would prove a base, and applying the write could overwrite an unseen value (W7). The held write is durable and can be released. This is from reading; no new run reproduced it.
 - **J28, other needless holds.** Outside the promises: each trigger holds a write durably, and none loses or reverts one. "A forgotten UUIDv7 key is held as `key_expired`" (W3), and "An edit replaces only values its form showed" (K4) requires the hold when the server or a restarted Java client cannot tell what the form showed. The manual of 0.3.0 states all four triggers. This is from reading; no new run reproduced them.
 - **J29, imprecise device reports.** Outside the promises. E9 is "`pendingDevices` lists every store that has not confirmed the removal", so a needless entry is the cautious answer. The warning for an unknown device says that it has never pulled, which is true of one that has only pushed. The rows that 0.1.0 deleted cannot be recovered.
 - **J30, a patient that moves during the export's snapshot.** Outside the promises. X1 and X2 cover changes and sequences, and docs/export.md gives the call that completes a snapshot, which `epochsync export` and `backup run` make. E10 promises "a permanent audit event", and no order between partitions. The order after a clock correction is fixed (T114).
@@ -43,10 +43,10 @@ the list of 0.3.0's promises, and the text in quotation marks is from that list 
 
 - **J31, a corrupt replica with the longest log.** Fixed: [bug-corrupt-longest-log.md](bug-corrupt-longest-log.md) and `DiskFaultTest.damagedReplicaWithTheLongestLogIsRebuiltAfterItsPeersHaveRestarted`.
 - **J32, two of three replicas down together.** Impossible without breaking D2. A starting replica that hears only one peer cannot tell this outage from one in which its own disk was rolled back after it committed a write with the silent replica; resuming would lose that write. D6 is "Service resumes by itself when the majority returns, subject to the restart guard", and B11 lets writes be refused.
-- **J33, pushes exceed their memory grant.** Fixed: `LoadAdmission` bounds what running operations have loaded ([bug-concurrent-ledger-loads.md](bug-concurrent-ledger-loads.md); `LoadAdmissionTest`, `cases/memory/small_requests_with_large_loads`). `steady-state.yaml` was not run again, so its full collections were not measured.
+- **J33, pushes exceed their memory grant.** Fixed in its tests, and not confirmed on its workload: `LoadAdmission` bounds what running operations have loaded ([bug-concurrent-ledger-loads.md](bug-concurrent-ledger-loads.md); `LoadAdmissionTest`, `cases/memory/small_requests_with_large_loads`). `steady-state.yaml` was not run again, so its full collections were not measured.
 - **J34, a full follower.** Open: `cases/operations/full_follower_with_large_backlog`. A follower whose missed entries fit its last 224 MiB now rejoins for revokes ([bug-full-follower.md](bug-full-follower.md)). The rest needs either the refusal of all writes at one full disk, or a replica that votes without the whole log.
 - **J35, unlimited discarded writes.** Fixed: held and discarded writes have a common limit, and large ones are in pages that folds do not copy ([bug-unlimited-discarded-writes.md](bug-unlimited-discarded-writes.md); `HeldPageTest`). A load still decodes the keys of all of them, within the limit of J33.
-- **J36, exceeded memory bounds.** Fixed: idempotency keys are limited by the heap ([bug-idempotency-keys-fill-heap.md](bug-idempotency-keys-fill-heap.md); `CallKeyLimitTest`), and the messages of writes and imports are charged and leave memory with a checkpoint ([bug-shared-patient-crash-loop.md](bug-shared-patient-crash-loop.md); `LargeMessageTest`). A handoff still holds one whole patient and runs alone, as the manual says, which passes at the smallest heap (`cases/memory/reassign_with_held_writes`). Page boundaries remain outside the pool, also as documented.
+- **J36, exceeded memory bounds.** Three bounds are fixed, and two are unchanged: idempotency keys are limited by the heap ([bug-idempotency-keys-fill-heap.md](bug-idempotency-keys-fill-heap.md); `CallKeyLimitTest`), and the messages of writes and imports are charged and leave memory with a checkpoint ([bug-shared-patient-crash-loop.md](bug-shared-patient-crash-loop.md); `LargeMessageTest`). A handoff still holds one whole patient and runs alone, as the manual says, which passes at the smallest heap (`cases/memory/reassign_with_held_writes`). Page boundaries remain outside the pool, also as documented.
 - **J37, large operations block the state thread.** Outside the promises: no promise bounds the delay of an unrelated write below L10, "A push has 19 s", and docs/performance.md reports the missed 250 ms as a measurement. The slowest unrelated write of all 29 shapes took 1.6 s on an overloaded machine.
 - **J38, a purge stays `fenced`.** Outside the promises: E3 says "A down node keeps it `fenced`, and is in `pendingReplicas`, until it returns or is removed", which E2 requires. docs/upgrading.md says the same of a stopped replica, and docs/resources.md that a sweep waits for space. No promise bounds the duration of a sweep.
 - **J39, writes during a handoff, and suspensions during an outage.** Outside the promises: B11 says that "writes may be refused, but writes are never accepted and then lost", and docs/protocol.md that a patient in a handoff "takes no writes". docs/lost-tablet.md says that `device revoke-all` and `user suspend` "need every partition, and fail with 503 while one has no majority".
@@ -65,21 +65,21 @@ the list of 0.3.0's promises, and the text in quotation marks is from that list 
 - **J49, reviewers' tokens and withdrawn keys.** Outside the promises. A5 and A6 derive a reviewer's access from the token's scope, not from a membership, and F9 ends it with a suspension. A8 refuses a key "after the next fetch"; a fetch that never ended is [fixed](bug-jwks-slow-response.md).
 - **J50, data without a token, and unaudited reads.** Outside the promises. F7 is "With an expired token or none, a valid cursor obtains only removals", O15 keeps IDs out of the metrics, and E10 audits changes. No promise covers reads, signatures or encryption at rest.
 - **J51, quotas for each node.** Outside the promises. L6 and L7 name limits for each device, which docs/resources.md counts on each node. None covers a flood of connections.
-- **J52, Expo and operating system backups.** Outside the promises: "IDs, keys, `reference`, backups, exported data, disk copies, free blocks and memory outlive a purge" (B9). Expo has no call that sets or reads a backup exclusion. The store requires `noBackupDirectory`, and refuses the document and cache directories.
+- **J52, Expo and operating system backups.** Outside the promises: "IDs, keys, `reference`, backups, exported data, disk copies, free blocks and memory outlive a purge" (the manual's limit of B9). Expo has no call that sets or reads a backup exclusion. The store requires `noBackupDirectory`, and refuses the document and cache directories.
 
 ## Other promises
 
 - **J53, a repeat without its original outcome.** Outside the promises. W3 is "A forgotten UUIDv7 key is held as `key_expired`; a new write with increasing timestamps never is". The server never applies that repeat, so B3 holds; a copy is a new write of the reviewer. E1 requires the answer `purged`.
-- **J54 to J56, speed and resources.** Missed speed targets, which this release does not work on.
+- **J54 to J56, speed and resources.** Missed speed targets, among them that of the storm (B15), which this release does not work on.
 - **J57, limits of upgrades.** Fixed for backups: `ReleasedDataIT.backupOfAReleaseIsRestored`. The writes that old releases deleted cannot be recovered, and old clients that confirm nothing stay listed, as E9 requires. O11 promises no rolling upgrade: "beside an older peer, a node exits 1 unchanged".
 
 ## Weakened checks and unexplained failures
 
-- **J58, one unexplained `fence` event.** Fixed ([bug-fence-check-tolerance.md](bug-fence-check-tolerance.md); `ArrivalTrackerTest`, `PullPromiseTest`, `FaultHistoryIT`). The recorder timed a page when it read it, not when its kernel received it. That history has no arrival times, so this one event cannot be judged again; events of its kind were reproduced by stalling only the recorder. The check now uses the kernel's count of received bytes, without a tolerance.
-- **J59, twelve unexplained `fence` events.** Fixed (the same file and tests). On a cluster without faults, stalls of the recorder gave 3 `fence` events under run 1's rule, and none under the exact check. The 250 ms, the 2 s of `FaultHistoryIT`, the excuse for stalls and the exemption of throttled readers are gone. The original twelve events cannot be judged again.
+- **J58, one unexplained `fence` event.** The check is fixed, and the event stays unexplained ([bug-fence-check-tolerance.md](bug-fence-check-tolerance.md); `ArrivalTrackerTest`, `PullPromiseTest`, `FaultHistoryIT`). The recorder timed a page when it read it, not when its kernel received it. That history has no arrival times, so this one event cannot be judged again; events of its kind were reproduced by stalling only the recorder. The check now uses the kernel's count of received bytes, without a tolerance.
+- **J59, twelve unexplained `fence` events.** The check is fixed, and the events stay unexplained (the same file and tests). On a cluster without faults, stalls of the recorder gave 3 `fence` events under run 1's rule, and none under the exact check. The 250 ms, the 2 s of `FaultHistoryIT`, the excuse for stalls and the exemption of throttled readers are gone. The original twelve events cannot be judged again.
 - **J60, no real-process test of the fence's wait or the handoff barrier.** Fixed (the same file). On real processes, the case `revoke_waits_for_fence` fails with `no-fence-wait.patch`, and `new_home_waits_for_barrier` fails with `no-handoff-barrier.patch`; both were seen to fail, and pass without the patches. The random history still does not find the missing wait (one run, 0 events).
 - **J61, seed 301426.** Fixed in the server by [bug-corrupt-longest-log.md](bug-corrupt-longest-log.md). The change of the simulated store was right, because RocksDB never shows a process a row that a power loss can drop ([review-of-checks.md](review-of-checks.md)).
-- **J62, the relaxed fault schedule.** Fixed by a run, not by a test in CI: a history with the 11 s schedule of run 1 and 10 disk faults, none skipped, had 0 violations on three local processes ([review-of-checks.md](review-of-checks.md)). `FaultHistoryIT` still waits for recovery between its faults.
+- **J62, the relaxed fault schedule.** The schedule in CI is unchanged. One run by hand had the strict one: a history with the 11 s schedule of run 1 and 10 disk faults, none skipped, had 0 violations on three local processes ([review-of-checks.md](review-of-checks.md)). `FaultHistoryIT` still waits for recovery between its faults.
 - **J63, a machine that stayed unreachable.** Outside the promises: B11 is "During a partition, catch-up may lag and writes may be refused", and that run's histories had no violation. It needs the tunnels between virtual machines, so no attempt was possible, and the cause stays unproven.
 - **J64, pulls after a power loss.** Fixed in the load generator (`ConnectionPoolTest.retryAfterPowerLossUsesNewConnection`), and now confirmed on real processes: after a power loss of all nodes in the verify phase, with 711 half-open connections, the phase ended 18 s after the nodes were ready, with 0 violations.
 - **J65, a failure of `SuspensionIT`.** Outside the promises, and not reproduced in 8 more clusters, where 2 to 9 of the 12 users got 503. A 503 during an outage grants a suspended user nothing, so F9, "A suspension ends all memberships and `admin` and `review` scopes", held. The present test is stricter, because it requires each user's exact status.
