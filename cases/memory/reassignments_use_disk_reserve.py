@@ -41,4 +41,4 @@ def check_free_space(team_count, observation_seconds):
 
 
 enter_mount_namespace()
-run_scenarios({"64 teams": lambda: check_free_space(64, 80)})
+run_scenarios({"64 teams": lambda: check_free_space(64, 240)})
