@@ -13,6 +13,8 @@ A developer (a model) found these as the remainder of [T105](bug-repeated-calls.
 An independent tester (a model) then showed that a start and a stop that overlap could still leave some streams recording, in 5 of 150 tries. Each call now reads
 partition 0 again after its commits, and copies a setting that has changed meanwhile.
 
-**Test.** `InterruptedCallTest`.
+Another one found that the stored prediction counted as a part of a batch, and was refused at half the [limit of keys](bug-idempotency-keys-fill-heap.md). It has its own kind of key now.
+
+**Test.** `InterruptedCallTest` and `CallKeyLimitTest`.
 
 **Cost.** One more round to all partitions for each call, and two more commits for a truncation or sweep with a key. Speed was not measured.

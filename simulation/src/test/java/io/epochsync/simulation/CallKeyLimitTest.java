@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochsync.cluster.api.AdminCall;
+import io.epochsync.cluster.api.AdminService;
 import io.epochsync.simulation.cluster.ClusterShape;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -34,6 +35,9 @@ final class CallKeyLimitTest {
         .hasMessageContaining(REFUSAL);
     scenario.awaitResult(reserveKey(createCall("batch0").createPart(0)));
     scenario.awaitResult(reserveKey(createCall("revoke")));
+    AdminService service = scenario.leader.getProcess().getAdminService();
+    scenario.awaitResult(service.startErasureSweep(createCall("sweep")));
+    scenario.awaitResult(service.truncateFeeds(createCall("truncation"), 0));
 
     scenario.scheduler.runFor(16 * 60_000);
     assertThatNoException().isThrownBy(() -> scenario.awaitResult(reserveKey(excess)));

@@ -8,7 +8,7 @@ import io.epochsync.simulation.workload.Administrator;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** One link between two of three nodes is cut, so each partition keeps its leader. */
 final class CutLinkTest {
@@ -17,8 +17,8 @@ final class CutLinkTest {
   private final Scenario scenario = new Scenario(3);
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 1, 2})
-  void revokesAndSharedWritesContinue(int connectedIndex) {
+  @CsvSource({"0, true", "1, true", "2, true", "0, false", "1, false", "2, false"})
+  void revokesAndSharedWritesContinue(int connectedIndex, boolean isCutBothWays) {
     List<SimulatedNode> nodes = scenario.cluster.getNodes();
     SimulatedNode connected = nodes.get(connectedIndex);
     Administrator administrator = new Administrator(scenario.cluster, List.of(connected));
@@ -34,7 +34,9 @@ final class CutLinkTest {
     var second = nodes.get((connectedIndex + 2) % 3).getMachine();
 
     scenario.cluster.getNetwork().blockLink(first, second);
-    scenario.cluster.getNetwork().blockLink(second, first);
+    if (isCutBothWays) {
+      scenario.cluster.getNetwork().blockLink(second, first);
+    }
     scenario.scheduler.runFor(3_000);
 
     for (String team : TEAMS) {

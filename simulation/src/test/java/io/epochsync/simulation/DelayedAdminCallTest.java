@@ -47,6 +47,23 @@ final class DelayedAdminCallTest {
   }
 
   @Test
+  void callThatExpiresOnThePeerLinkIsDroppedIfTheLeadersClockIsSetBack() {
+    scenario
+        .cluster
+        .getNetwork()
+        .setConditions(new SimulatedNetwork.Conditions(100_000, 0, 0, 0, 0));
+    long expiresAtMillis = scenario.otherNode.getMachine().getClock().getWallMillis() + 250;
+    var grant = grantMembership(new AdminCall("admin", null, 0, expiresAtMillis, () -> false));
+    // The leader's clock has been read, and the command has not arrived.
+    scenario.scheduler.runFor(200);
+    scenario.leader.getMachine().getClock().setWallOffset(-30_000);
+    scenario.scheduler.runFor(3_000);
+
+    assertThat(grant).isCompletedExceptionally();
+    assertThat(revokeMembership()).isEqualTo(AccessOutcome.Status.UNCHANGED);
+  }
+
+  @Test
   void callThatIsAbandonedOnAnIsolatedNodeIsNotRetried() {
     AtomicBoolean isAbandoned = new AtomicBoolean();
     scenario.isolateNode(scenario.otherNode);

@@ -44,6 +44,14 @@ public record AdminCall(
         : new AdminCall(actor, key + "/" + index, fingerprint, expiresAtMillis, isAbandoned);
   }
 
+  /** Returns the call whose key stores this one's result before its effect. */
+  public AdminCall createPrediction() {
+    // No caller's key contains a space.
+    return key == null
+        ? this
+        : new AdminCall(actor, key + " prediction", fingerprint, expiresAtMillis, isAbandoned);
+  }
+
   /** Returns whether the call has a key from {@link #createPart}. */
   public boolean isPart() {
     return key != null && key.contains("/");

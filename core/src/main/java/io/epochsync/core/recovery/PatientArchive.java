@@ -43,6 +43,8 @@ final class PatientArchive {
 
   static final String ACTOR = "restore";
 
+  private static final int MAX_DRAFT_ENTRY_BYTES = 32 << 20;
+
   private final Hashes hashes;
   private final List<DetachedPatient> bases = new ArrayList<>(1);
   private final NavigableMap<Long, Supplier<ExportRecord>> entries = new TreeMap<>();
@@ -166,15 +168,12 @@ final class PatientArchive {
   /** Applies the entries up to the first missing one, holds the later writes, and purges. */
   Content rebuildContent(long restoreId) {
     DetachedPatient.Draft draft = openNewestBase();
-    PatientImage image = draft.image;
     // Without a base, even the imported records of version 0 are missing.
     if (!bases.isEmpty()) {
-      while (entries.containsKey(draft.getEntryCount() + 1)) {
-        draft.applyEntry(
-            restoreRecordIds(readEntry(requireNonNull(entries.get(draft.getEntryCount() + 1)))));
-      }
-      image.getLedger().recordRestore(restoreId, image.getVersion());
+      draft = applyConsecutiveEntries(draft);
+      draft.image.getLedger().recordRestore(restoreId, draft.image.getVersion());
     }
+    PatientImage image = draft.image;
     int lostWriteCount = 0;
     for (Supplier<ExportRecord> source : entries.tailMap(draft.getEntryCount(), false).values()) {
       ExportEvent.Entry event = readEntry(source);
@@ -211,6 +210,25 @@ final class PatientArchive {
         held,
         List.copyOf(purgedRecords),
         lostWriteCount);
+  }
+
+  /** A field keeps its whole entry in memory, so the draft is encoded again from time to time. */
+  private DetachedPatient.Draft applyConsecutiveEntries(DetachedPatient.Draft base) {
+    DetachedPatient.Draft draft = base;
+    long byteCount = 0;
+    while (entries.containsKey(draft.getEntryCount() + 1)) {
+      JournalEntry entry =
+          restoreRecordIds(readEntry(requireNonNull(entries.get(draft.getEntryCount() + 1))));
+      draft.applyEntry(entry);
+      byteCount += entry.operations().getByteCount();
+      if (byteCount > MAX_DRAFT_ENTRY_BYTES) {
+        draft =
+            DetachedPatient.ofChunks(draft.encodeChunks(), draft.keyHorizonMillis, List.of())
+                .openDraft(PatientImage.Scope.RECORDS_AND_LEDGER, hashes);
+        byteCount = 0;
+      }
+    }
+    return draft;
   }
 
   private static ExportEvent.Entry readEntry(Supplier<ExportRecord> source) {

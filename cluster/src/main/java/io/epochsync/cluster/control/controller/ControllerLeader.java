@@ -118,6 +118,7 @@ final class ControllerLeader {
               new ByteWriter()
                   .writeVarint(group.getLeaderNode())
                   .writeVarint(loop.getWallMillis())
+                  .writeVarint(loop.getMonotonicMillis())
                   .toByteArray());
       case COMMIT_FEATURE_LEVEL ->
           commitFeatureLevel(OperatorCall.CODEC.read(body), body.readVarintAsInt());
@@ -218,7 +219,7 @@ final class ControllerLeader {
     if (state.getRecentCalls().findCall(call.id()).isPresent()) {
       return List.of();
     }
-    if (call.deadline().hasPassed(group.getLeaderNode(), loop.getWallMillis())) {
+    if (call.deadline().hasPassed(group.getLeaderNode(), loop)) {
       throw new ApiException(
           ErrorCode.UNAVAILABLE, "the call did not reach the controller before its deadline");
     }

@@ -54,7 +54,7 @@ final class OperatorExchange {
 
   private ByteWriter encodeHeader(ByteReader clock) {
     CommandDeadline deadline =
-        new CommandDeadline(clock.readVarintAsInt(), clock.readVarint())
+        new CommandDeadline(clock.readVarintAsInt(), clock.readVarint(), clock.readVarint())
             .extend(
                 Math.min(getRemainingMillis(), call.requireRemainingMillis(loop.getWallMillis())));
     return new ByteWriter()

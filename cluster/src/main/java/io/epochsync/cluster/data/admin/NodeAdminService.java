@@ -8,6 +8,7 @@ import io.epochsync.cluster.api.AdminService;
 import io.epochsync.cluster.api.ApiCalls;
 import io.epochsync.cluster.api.GatedResponse;
 import io.epochsync.cluster.api.ResponseChannel;
+import io.epochsync.cluster.control.state.InconsistencyRecord;
 import io.epochsync.cluster.data.AdmissionQueue;
 import io.epochsync.cluster.data.erasure.DeviceConfirmations;
 import io.epochsync.cluster.data.fence.SuspensionFence;
@@ -75,7 +76,7 @@ public final class NodeAdminService implements AdminService {
 
   @Override
   public CompletableFuture<Void> reserveKey(AdminCall call) {
-    return runOnLoop(() -> keys.reserveKey(call));
+    return ApiCalls.runOnLoop(loop, () -> keys.reserveKey(call));
   }
 
   @Override
@@ -169,12 +170,12 @@ public final class NodeAdminService implements AdminService {
 
   @Override
   public CompletableFuture<Void> authorizeUser(String user) {
-    return runOnLoop(() -> suspensions.authorizeUser(user));
+    return ApiCalls.runOnLoop(loop, () -> suspensions.authorizeUser(user));
   }
 
   @Override
   public CompletableFuture<Void> authorizeOperator(String user, long timeoutMillis) {
-    return runOnLoop(() -> suspensions.authorizeOperator(user, timeoutMillis));
+    return ApiCalls.runOnLoop(loop, () -> suspensions.authorizeOperator(user, timeoutMillis));
   }
 
   @Override
@@ -258,6 +259,14 @@ public final class NodeAdminService implements AdminService {
 
   @Override
   public void readPatient(String patient, ResponseChannel channel) {
+    Futures.onComplete(
+        loop,
+        runOnLoop(() -> completedFuture(patient)),
+        _ -> startPatientRead(patient, channel),
+        failure -> channel.fail(ApiCalls.toApiException(failure)));
+  }
+
+  private void startPatientRead(String patient, ResponseChannel channel) {
     patientReads
         .createRead(
             patient,
@@ -297,8 +306,17 @@ public final class NodeAdminService implements AdminService {
     return directories.getPartition(target.id());
   }
 
+  /** Fails if partitions disagree. Only the steps that the export needs bypass it. */
   private <T> CompletableFuture<T> runOnLoop(Supplier<CompletableFuture<T>> call) {
-    return ApiCalls.runOnLoop(loop, call);
+    return ApiCalls.runOnLoop(
+        loop,
+        () -> {
+          InconsistencyRecord inconsistency = view.findInconsistency();
+          if (inconsistency != null) {
+            throw new ApiException(ErrorCode.UNAVAILABLE, inconsistency.describeRefusal());
+          }
+          return call.get();
+        });
   }
 
   /** While the cluster is closed, the operator repeats the calls that a restore may have lost. */
@@ -345,7 +363,7 @@ public final class NodeAdminService implements AdminService {
 
   /** The count is stored first, because the sweep of a failed attempt can erase the purges. */
   private CompletableFuture<Long> countAndSweep(AdminCall call) {
-    return keys.runOnce(call.createPart(0), purges::countUnerasedPurges)
+    return keys.runOnce(call.createPrediction(), purges::countUnerasedPurges)
         .thenCompose(
             count -> {
               call.requireRemainingMillis(loop.getWallMillis());
@@ -357,7 +375,8 @@ public final class NodeAdminService implements AdminService {
    * The stored prediction is the result of a repeat whose first attempt failed after its effect.
    */
   private CompletableFuture<Boolean> predictAndTruncate(AdminCall call, long beforeMillis) {
-    return keys.decideOnce(call.createPart(0), () -> truncatePartitions(call, beforeMillis, true))
+    return keys.decideOnce(
+            call.createPrediction(), () -> truncatePartitions(call, beforeMillis, true))
         .thenCompose(
             isPredicted ->
                 truncatePartitions(call, beforeMillis, false)

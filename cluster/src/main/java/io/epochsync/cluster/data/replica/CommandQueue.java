@@ -115,7 +115,7 @@ public final class CommandQueue {
 
   /** Returns a deadline that passes now. */
   public CommandDeadline readClock() {
-    return new CommandDeadline(view.getLocalNode(), loop.getWallMillis());
+    return CommandDeadline.readClocks(view.getLocalNode(), loop);
   }
 
   public CompletableFuture<CommandResult> commit(Command command) {
@@ -183,7 +183,8 @@ public final class CommandQueue {
     return command instanceof Command.Push
         || command instanceof Command.Submit
         || command instanceof Command.SubmitCall
-        || command instanceof Command.Deliver;
+        || command instanceof Command.Deliver
+        || command instanceof Command.AdvancePurges;
   }
 
   void close(UnavailableException failure) {
@@ -350,7 +351,7 @@ public final class CommandQueue {
     long timeMillis = loop.getWallMillis();
     for (long weight = 0; weight < MAX_ENTRY_WEIGHT && !queue.isEmpty(); ) {
       Pending pending = queue.remove();
-      if (pending.deadline.hasPassed(view.getLocalNode(), timeMillis)) {
+      if (pending.deadline.hasPassed(view.getLocalNode(), loop)) {
         pending.cancelReservations();
         loop.execute(() -> pending.result.completeExceptionally(CommandDeadline.createFailure()));
         continue;

@@ -274,6 +274,15 @@ public final class PartitionRouter {
       int leader = guessLeader(partition);
       List<Integer> nodes =
           leader == RaftGroup.NO_LEADER ? hints.listCandidates(partition) : List.of(leader);
+      // A follower still hears its leader if only the other direction of their link is cut.
+      if (attemptCount % 2 == 1 && hints.listFailedNodes().contains(leader)) {
+        List<Integer> relays =
+            Lists.subtract(hints.listCandidates(partition), List.of(leader, view.getLocalNode()));
+        if (!relays.isEmpty()) {
+          sendTo(relays.get(attemptCount / 2 % relays.size()), request);
+          return;
+        }
+      }
       sendTo(nodes.get(attemptCount % nodes.size()), request);
     }
 
