@@ -24,6 +24,15 @@ replicas, a leader also serves nothing until the exchange is complete, for at mo
 
 If the peer is unreachable for those 3 s, the leader serves until it answers. A further election in that time, after enough new messages for that peer, hides the reused numbers.
 
+This is open. `LostHistoryTest.lossIsNotYetDetectedWhileThePeerIsUnreachable` expects the failure, with one replica for each partition. A directory loses a grant while the team's node is cut off,
+and acknowledges the revoke as unchanged. The user still pulls from that node, and the cluster closes only when the link returns. Without the loss, that revoke gets 503.
+The hidden numbers come from reading the code: one simulated attempt with three new grants and a second restart still closed the cluster.
+
+Left to try:
+
+- Acknowledge a revoke that changes nothing only after the comparison with the team's partition. Only calls on an unreachable team would wait.
+- Log the sequences of each peer that has not been compared, so that a further election compares those and not its own.
+
 ## Tests
 
 `LostHistoryTest.lossOfAMajorityClosesTheClusterOnlyIfPartitionsDisagree`, and `cases/recovery/majority_loss_breaks_revokes`, which now also requires the closure and the restore

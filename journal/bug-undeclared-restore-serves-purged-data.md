@@ -27,6 +27,15 @@ serve it, because service resumes by itself after a power loss. Hence B serves i
 A cursor from an unknown history that an operator declared is no proof either. A drill on copies beside the original issues the same cursor as a declared
 restore that an undeclared one has undone. It gets `history_changed`, and the alert.
 
+## What remains
+
+This is open for two kinds of restore, which serve purged text until a lost cursor or a backup arrives. `cases/recovery/undetected_restore_serves_purged_data` is expected to fail for both.
+
+| Restore | Why the marker misses it | Left to try |
+| --- | --- | --- |
+| In place, if the node ran for under a minute after the copy; found by an independent reviewer (a model) | An overwritten or skipped file keeps its creation time, and [the renewal](bug-empty-node-hides-restore.md) has not replaced it yet. | Renew the marker before a revoke or purge is acknowledged. |
+| Snapshots of block devices | The disks equal those after a power loss. | Keep a counter of revokes and purges outside the snapshots, such as in the backup target, and read it at the start. Or stay closed after every start of all nodes. The first needs a further service to start, and the second gives up the manual's promise that service resumes by itself (D6). |
+
 ## Tests
 
 `RestoreApiTest` (`lostCursorClosesTheClusterOncePerRestore`, `copiedFilesCloseTheClusterBeforeAnyTabletIsServed`, and three more on teams, altered cursors and drills),

@@ -10,13 +10,13 @@ the list of 0.3.0's promises, and the text in quotation marks is from that list 
 - **J3, a removal after an undeclared restore erases replay copies.** Fixed: [bug-move-erases-replay-copy.md](bug-move-erases-replay-copy.md), with the fixture `removal-after-undeclared-restore`. A revoked device still lost such a write, which [bug-revoked-device-loses-replay.md](bug-revoked-device-loses-replay.md) fixes, with the fixture `revoked-device-replays-lost-write` and the case `revoked-device-loses-replay`.
 - **J4, a resync without a token erases replay copies.** Fixed: [bug-tokenless-resync-erases-replay-copy.md](bug-tokenless-resync-erases-replay-copy.md), with the fixture `resync-without-states` and the case `tokenless-resync-erases-replay-copy`. Without a token, such a write still expires after 72 hours.
 - **J5, a restore loses writes that are neither archived nor on a tablet.** Impossible: a write that is in no archive, on no remaining disk and on no tablet exists nowhere. It is also outside B2, which covers "the crash of any minority of nodes", and R7 states it. A write whose release or discard was lost returns as held, because the restored state cannot tell that from an undecided one.
-- **J6, loss of a majority of a partition's disks.** Outside the promises for the lost writes: D2 covers "the loss, corruption or rollback of a minority of each partition's disks". The silent continuation is Fixed ([bug-majority-loss-breaks-revokes.md](bug-majority-loss-breaks-revokes.md), `LostHistoryTest`): another partition, a cursor or a backup that has seen a lost entry closes the cluster. A loss that nobody else has seen cannot be detected, because the remaining disks equal those of a history without those writes.
+- **J6, loss of a majority of a partition's disks.** Outside the promises for the lost writes: D2 covers "the loss, corruption or rollback of a minority of each partition's disks". The silent continuation is Fixed in part ([bug-majority-loss-breaks-revokes.md](bug-majority-loss-breaks-revokes.md), `LostHistoryTest`): another partition, a cursor or a backup that has seen a lost entry closes the cluster. Open while that other partition is unreachable: the leader serves after 3 s, and can acknowledge a revoke without effect (expected failure `LostHistoryTest.lossIsNotYetDetectedWhileThePeerIsUnreachable`). A loss that nobody else has seen cannot be detected, because the remaining disks equal those of a history without those writes.
 - **J7, a browser evicts its store.** Impossible: an eviction deletes all storage of the origin, and only the browser can grant `persist()`, which the store requests. A closed page has no other place for a write, which is not yet acknowledged (B1). An open client stores its writes again: [bug-deleted-database-loses-queue.md](bug-deleted-database-loses-queue.md).
 - **J8, the controller loses changes.** Outside the promises: D2 covers only a minority of a group's disks, and this needs the rollback of a majority of the controller's. Nodes exit instead of answering wrongly. If the operator accepts the loss, a valid cursor of a lost team now closes the cluster instead of erasing the tablet's copy (`RestoreApiTest.cursorOfLostTeamClosesTheCluster`).
 
 ## Leaks and wrong answers
 
-- **J9, an undeclared restore serves purged data.** Fixed ([bug-undeclared-restore-serves-purged-data.md](bug-undeclared-restore-serves-purged-data.md), `RestoreApiTest`, `LostHistoryTest`, case `undeclared_restore_serves_purged_data`): copied files close the cluster before any tablet is served, and so does any signed lost cursor. Impossible for snapshots of block devices until the first tablet or backup that saw the lost history calls: the cluster then has the state and inputs of one after a power loss, which D6 requires to serve.
+- **J9, an undeclared restore serves purged data.** Fixed in part ([bug-undeclared-restore-serves-purged-data.md](bug-undeclared-restore-serves-purged-data.md), `RestoreApiTest`, `LostHistoryTest`, case `undeclared_restore_serves_purged_data`): files that were copied into a new directory close the cluster before any tablet is served, and so does any signed lost cursor. Open for a restore in place if the nodes ran for under a minute after the copy, and for snapshots of block devices, until a tablet or backup that saw the lost history calls (expected failure `undetected_restore_serves_purged_data`). Such snapshots equal the disks after a power loss, so a fix needs state outside them or gives up D6, a promise of the manual.
 - **J10, a frozen node's kernel completes a page.** Fixed for a frozen node process ([bug-frozen-node-completes-page.md](bug-frozen-node-completes-page.md); case `frozen_node_completes_page`, `LeaseWatchdogTest`): a watchdog process resets each socket with unacknowledged record data when its lease ends, and I10 no longer exempts paused nodes. Open if the watchdog is frozen too, as in a paused container (expected failure `frozen_container_completes_page`).
 - **J11, resumed memory snapshots.** Fixed in part ([bug-resumed-memory-hides-lost-cursors.md](bug-resumed-memory-hides-lost-cursors.md), `CursorRulesTest`): a lost cursor is recognized, and closes the cluster, once the resumed clock is corrected. Open for a cursor whose index and time the leader has reused before that correction, and for reviews and export cursors; the expected failure is `CursorRulesTest.resumedMemoryIsNotYetDetectedIfTheClockIsNotCorrected`, and the README lists it.
 - **J12, a restore undoes later purges and revokes.** Impossible: a call that completed after the copy or the backup's last heartbeat is in no restored byte, so a history with it and one without it restore to the same cluster. R6 promises only that "no purge or revocation in the backup is undone". The cluster stays closed until the operator opens it, though nothing checks that the calls were repeated, and `backup audit` lists the archived ones.
@@ -24,7 +24,7 @@ the list of 0.3.0's promises, and the text in quotation marks is from that list 
 - **J14, `erased` beside an old disk.** Fixed: [bug-old-disk-status.md](bug-old-disk-status.md), [bug-old-disk-at-failover.md](bug-old-disk-at-failover.md) and [bug-old-disk-during-later-sweep.md](bug-old-disk-during-later-sweep.md), each with its test in `ErasureTest`. I11 now checks old disks once the faults have ended. The rest is impossible: before a node with an old disk has answered a check, the cluster's state is the same as with a current disk.
 - **J15, stores of moved replicas on a node without its log.** Fixed: [bug-orphaned-store.md](bug-orphaned-store.md) and `RecoveryTest.nodeThatHasLostItsLogDeletesTheStoresOfMovedReplicas`.
 - **J16, a diverged replica.** Outside the promises. They "assume that nodes fail by stopping, pausing, losing messages, or losing or damaging their disks", and checksums find damage, so replicas with one log differ only through a defect; the text of D12 in docs/upgrading.md says "Field values are not part of it". The simulation compares every replica's values with its model, and now also the directories, held totals and export offsets, and found no such defect ([review-of-checks.md](review-of-checks.md)). The digest is unchanged.
-- **J17, a follower that contradicts its leader.** Outside the promises: it needs the loss of a majority of a partition's disks, and D2 covers "a minority of each partition's disks". Entries that this check misses are now detected if another partition, a cursor or a backup has seen them ([bug-majority-loss-breaks-revokes.md](bug-majority-loss-breaks-revokes.md)).
+- **J17, a follower that contradicts its leader.** Outside the promises: it needs the loss of a majority of a partition's disks, and D2 covers "a minority of each partition's disks". Entries that this check misses are now detected if another partition, a cursor or a backup has seen them ([bug-majority-loss-breaks-revokes.md](bug-majority-loss-breaks-revokes.md)). That is Open while the other partition is unreachable, with the expected failure of J6.
 - **J18, `backupsExpireAt` while snapshots fail.** Fixed: [bug-backup-expiry-too-early.md](bug-backup-expiry-too-early.md), which names its tests.
 - **J19, two targets with one path.** Fixed for the reports: [bug-backup-expiry-too-early.md](bug-backup-expiry-too-early.md). A report of 0.3.0 has no ID, so the first upgraded run at its path takes it for its own and drops its overdue backups. No fix can tell whose it is; the other machine corrects that with its first report. `RestoreTest.keepsTheReportsOfTwoTargetsWithOnePathApart` was weakened to accept that. The lag metric is outside the promises: it "shows what a restore would lack", and a restore can use the most recent target.
 - **J20, `pendingDevices` omits a store after a restore.** Impossible: the store's only record was in the lost history, so the restored cluster equals one that this store never pulled. Its first pull lists it again and resyncs it. Known stores are now listed for a patient whose admission was lost ([bug-pending-devices-of-lost-patient.md](bug-pending-devices-of-lost-patient.md)).
@@ -59,10 +59,10 @@ the list of 0.3.0's promises, and the text in quotation marks is from that list 
 ## Security
 
 - **J45, a suspended administrator's cluster calls.** Fixed: [bug-suspended-during-failover.md](bug-suspended-during-failover.md) and [bug-restored-suspension-not-shared.md](bug-restored-suspension-not-shared.md). The rest is impossible: a node that reaches no replica with the suspension has the same state as the survivor of a real loss, which an operator must be able to repair.
-- **J46, a delayed call undoes a revoke.** Impossible without a key, an expiry or a version: a delayed grant has the same bytes as a new one. The early removal of keys is outside the promises: the text of A1 in docs/api.md states the three limits. A refusal at those limits would also refuse revokes.
+- **J46, a delayed call undoes a revoke.** Impossible without a key, an expiry or a version: a delayed grant has the same bytes as a new one. The early removal of keys above 50,000 in a partition, 5,000 results of a target or 256 cluster calls is Open: [bug-unexpired-key-dropped.md](bug-unexpired-key-dropped.md), with the expected failure `AdminCallTest.repeatIsNotYetRecognizedAboveTheLimitOfItsTarget`.
 - **J47, a chosen device claim.** Outside the promises. A7 accepts what the identity provider signs, so a claim that the user chooses has the same bytes as a true one. `user suspend` ends that user's access on every device.
 - **J48, any certificate of the authority is a node.** Outside the promises. A9 is "Peers need a certificate of the cluster's authority and the same cluster ID", and docs/guarantees.md excludes "a malicious node".
-- **J49, reviewers' tokens and withdrawn keys.** Outside the promises. A5 and A6 derive a reviewer's access from the token's scope, not from a membership, and F9 ends it with a suspension. A8 refuses a key "after the next fetch"; a fetch that never ended is [fixed](bug-jwks-slow-response.md).
+- **J49, reviewers' tokens and withdrawn keys.** Open for reviewers' tokens, which read a team's charts after the revoke of the membership (B8): [bug-review-token-outlives-revoke.md](bug-review-token-outlives-revoke.md), with the expected failure `review_token_outlives_revoke`. Withdrawn keys are outside the promises: A8 refuses a key "after the next fetch"; a fetch that never ended is [fixed](bug-jwks-slow-response.md).
 - **J50, data without a token, and unaudited reads.** Outside the promises. F7 is "With an expired token or none, a valid cursor obtains only removals", O15 keeps IDs out of the metrics, and E10 audits changes. No promise covers reads, signatures or encryption at rest.
 - **J51, quotas for each node.** Outside the promises. L6 and L7 name limits for each device, which docs/resources.md counts on each node. None covers a flood of connections.
 - **J52, Expo and operating system backups.** Outside the promises: "IDs, keys, `reference`, backups, exported data, disk copies, free blocks and memory outlive a purge" (the manual's limit of B9). Expo has no call that sets or reads a backup exclusion. The store requires `noBackupDirectory`, and refuses the document and cache directories.

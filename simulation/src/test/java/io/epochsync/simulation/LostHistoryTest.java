@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochsync.cluster.api.AdminCall;
 import io.epochsync.cluster.api.AdminService;
+import io.epochsync.core.directory.Target;
+import io.epochsync.core.model.Author;
 import io.epochsync.simulation.cluster.ClusterShape;
 import io.epochsync.simulation.cluster.SimulatedNode;
 import io.epochsync.simulation.workload.DirectReader;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -107,6 +110,63 @@ final class LostHistoryTest {
     startNodes(scenario, nodes);
 
     assertThat(nodes).allMatch(node -> node.getProcess().isClosed() && node.isReady());
+  }
+
+  /** Expected to fail: see the known issues in the README. */
+  @Test
+  void lossIsNotYetDetectedWhileThePeerIsUnreachable() {
+    Scenario scenario =
+        new Scenario(new ClusterShape(3, 6, 1, 1 << 20, 1L << 30, Long.MAX_VALUE, 300_000));
+    List<SimulatedNode> nodes = scenario.cluster.getNodes();
+    scenario.importPatient("p1", "north");
+    List<String> teamUrls =
+        scenario
+            .awaitResult(scenario.cluster.listTeams(scenario.leader, Scenario.NURSE))
+            .getFirst()
+            .replicas();
+    SimulatedNode teamNode =
+        nodes.stream()
+            .filter(node -> teamUrls.contains(node.getClientUrl()))
+            .findFirst()
+            .orElseThrow();
+    SimulatedNode directoryNode = nodes.get((teamNode.getId() + 1) % nodes.size());
+    String user = findUserWithDirectoryOn(directoryNode);
+    scenario.scheduler.runFor(2_000);
+    SimulatedNode.Backup oldCopy = directoryNode.createBackup();
+    scenario.awaitResult(scenario.administrator.setMembership("north", user, true));
+    scenario.scheduler.runFor(2_000);
+    scenario.cluster.getCheckers().disableChecks();
+    scenario.isolateNode(teamNode);
+    directoryNode.restoreBackup(oldCopy);
+    directoryNode.startProcess();
+    scenario.scheduler.runFor(10_000);
+
+    scenario.awaitResult(
+        scenario.cluster.callNode(
+            directoryNode,
+            process ->
+                process
+                    .getAdminService()
+                    .setMembership(AdminCall.of("operator"), "north", user, false, null)));
+
+    DirectReader reader = new DirectReader(scenario.cluster, new Author(user, "tablet"), "north");
+    List<String> events = scenario.pullEvents(reader, teamNode);
+    assertThatThrownBy(() -> assertThat(events).as("events after the revoke").isEmpty())
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("state p1");
+    scenario.cluster.getNetwork().unblockLinks();
+    scenario.scheduler.runFor(10_000);
+    assertThat(nodes).allMatch(node -> node.getProcess().isClosed());
+  }
+
+  private static String findUserWithDirectoryOn(SimulatedNode node) {
+    AdminService admin = node.getProcess().getAdminService();
+    int partition = node.listPartitionReplicas().getFirst().partition;
+    return IntStream.range(0, 1_000)
+        .mapToObj(index -> "user" + index)
+        .filter(user -> admin.getDirectoryPartition(Target.ofUser(user)) == partition)
+        .findFirst()
+        .orElseThrow();
   }
 
   private static void startNodes(Scenario scenario, List<SimulatedNode> nodes) {

@@ -4,6 +4,7 @@ import static io.epochsync.core.testing.TestCluster.NORTH;
 import static io.epochsync.core.testing.TestCluster.NURSE;
 import static io.epochsync.core.testing.TestCluster.SOUTH;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochsync.core.command.Authority;
 import io.epochsync.core.command.Command;
@@ -84,6 +85,16 @@ final class AdminCallTest {
     assertThat(ledger.findOperation(entry, 0)).isNotNull();
     assertThat(ledger.findOperation(entry, 1)).isNull();
     assertThat(ledger.findOperation(entry, 2)).isNotNull();
+  }
+
+  /** Expected to fail: see the known issues in the README. */
+  @Test
+  void repeatIsNotYetRecognizedAboveTheLimitOfItsTarget() {
+    assertRepeatedGrantHasNoEffect(CallLedger.MAX_TARGET_OPERATIONS - 1);
+
+    assertThatThrownBy(() -> assertRepeatedGrantHasNoEffect(CallLedger.MAX_TARGET_OPERATIONS))
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("denial after the repeated grant");
   }
 
   @Test
@@ -187,6 +198,18 @@ final class AdminCallTest {
             RETENTION_MILLIS));
     cluster.deliverAll();
     return getDirectory(target).findResult(target, id);
+  }
+
+  private void assertRepeatedGrantHasNoEffect(int revokeCount) {
+    long grantId = ++lastId;
+    runCall(grantId, USER, GRANT);
+    for (int count = 0; count < revokeCount; count++) {
+      runCall(USER, new AccessOperation.SetMembership(NORTH, false, null));
+    }
+    runCall(grantId, USER, GRANT);
+    assertThat(cluster.getTeam(NORTH).findDenial(NURSE))
+        .as("denial after the repeated grant")
+        .isNotNull();
   }
 
   private void applyAtInitialLevel(Target target, AccessOperation operation) {

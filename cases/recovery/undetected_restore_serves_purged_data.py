@@ -1,0 +1,45 @@
+"""A cluster whose disks were rolled back without a declaration serves no purged data to the first tablet that pulls."""
+
+import json
+import shutil
+
+from checks import assert_equal, assert_true, run_scenarios
+from cluster import Cluster, create_mutation
+
+
+def overwrite_files(cluster, node):
+    """Restores as `rsync --inplace --delete` does, which keeps the creation time of each existing file."""
+    copy_directory, data_directory = (cluster.get_node_directory(node) / name for name in ("copy", "data"))
+    for path in list(data_directory.rglob("*")):
+        if path.is_file() and not (copy_directory / path.relative_to(data_directory)).exists():
+            path.unlink()
+    shutil.copytree(copy_directory, data_directory, dirs_exist_ok=True)
+
+
+def check_restore(restore_disk, is_block_snapshot=False):
+    with Cluster("400m", partition_count=2, node_count=1, replica_count=1) as cluster:
+        token = cluster.create_teams(["north"], "nurse")
+        cluster.assign_patients({"p1": ["north"]})
+        cluster.push_until_final(token, [create_mutation("p1", "chart", {"diagnosis": "confidential"})])
+        cluster.copy_disk(0, is_block_snapshot)
+        cluster.call_admin("POST", "purges", {"scope": "patient", "patient": "p1"})
+        cluster.stop_nodes(0)
+        restore_disk(cluster, 0)
+        cluster.start_node(0)
+        if not cluster.wait_until_settled():
+            raise RuntimeError("the cluster did not settle")
+
+        status, page = cluster.send_with_retry("POST", "/v1/teams/north/pull", {}, token, retry_timeout=3)
+        if status != 200 and not cluster.call_admin("GET", "cluster")["isClosed"]:
+            status, page = cluster.send_with_retry("POST", "/v1/teams/north/pull", {}, token)
+        assert_true("confidential" not in json.dumps(page), "a pull has the purged text")
+        assert_equal(status, 503, "status of the pull")
+
+
+run_scenarios(
+    {
+        "files are overwritten before the marker is renewed": lambda: check_restore(overwrite_files),
+        "snapshot of a block device": lambda: check_restore(Cluster.restore_disk, is_block_snapshot=True),
+        "control: copies in a new directory": lambda: check_restore(Cluster.restore_disk),
+    }
+)
