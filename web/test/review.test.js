@@ -476,11 +476,18 @@ it('says that a release admits a new patient', async () => {
 it('repeats a call whose response was lost on another node, with the same key', async () => {
   await pushHeldNotes('unanswered');
   await openReview('unanswered');
-  await page.route('**/release', (route) => route.fetch().then(() => route.abort()), { times: 1 });
+  // The route stays for the repeat, whose event Playwright can omit while it ends an interception.
+  const attempts = [];
+  await page.route('**/release', (route) =>
+    attempts.push(route.request()) === 1
+      ? route.fetch().then(() => route.abort())
+      : route.continue(),
+  );
 
   await confirmDecision(page, 'Release to the chart', 'You have already released this write');
 
-  const [first, second] = changes.slice(-2);
+  await page.unroute('**/release');
+  const [first, second] = attempts;
   assert.notEqual(first.url(), second.url());
   assert.equal(first.headers()['idempotency-key'], second.headers()['idempotency-key']);
 });

@@ -201,6 +201,8 @@ it('offers a reviewer who reads all teams a decision only for the own team', asy
 });
 
 it("fails over with a reviewer's token, which cannot read the cluster's status", async () => {
+  // The console learns of the other nodes from the response to its sign-in.
+  await getSectionLink('Held writes').waitFor();
   cluster.killNode(cluster.urls[0]);
   await pushHeldNotes('after-failover');
 

@@ -77,6 +77,12 @@ final class LostHistoryTest {
                   scenario.awaitResult(
                       admin.setMembership(AdminCall.of("operator"), "north", "user0", false, null)))
           .hasStackTraceContaining("has lost committed entries");
+      assertThatThrownBy(
+              () -> scenario.awaitResult(admin.startErasureSweep(AdminCall.of("operator"))))
+          .hasStackTraceContaining("has lost committed entries");
+      assertThatThrownBy(
+              () -> scenario.awaitResult(admin.createTeam(AdminCall.of("operator"), "east")))
+          .hasStackTraceContaining("has lost committed entries");
       scenario.awaitResult(admin.authorizeUser("operator"));
       assertThatThrownBy(
               () ->
