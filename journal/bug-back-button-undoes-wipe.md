@@ -6,6 +6,8 @@ An independent tester (a model) found it in the [fix for the back/forward cache]
 
 **Fix.** After a return, the client drops every token and page from before it.
 
-**Test.** `hiding.test.js`, the two tests with "another page".
+A further tester found that a pending `replaceWrite` queued its edit for the next user. After a return, it now fails unless the store still has the held write.
+
+**Test.** `hiding.test.js`, the three tests with "another page".
 
 **Cost.** After a return, the client needs `getToken` to succeed once, as after a restart.

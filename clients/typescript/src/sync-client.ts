@@ -131,12 +131,17 @@ export class SyncClient {
    * Queues `edit` durably, makes it visible, and returns its idempotency key. An edit of a patient
    * that this device has lost is queued too, and the server holds it for review.
    */
-  async write(edit: Edit): Promise<string> {
+  write(edit: Edit): Promise<string> {
+    return this.queueEdit(edit, () => undefined);
+  }
+
+  /** @param checkState runs first in the transaction, and throws to refuse `edit` */
+  private async queueEdit(edit: Edit, checkState: (state: LocalState) => void): Promise<string> {
     const validEdit = validateEdit(edit);
-    const { hasOwner, key } = await this.runAsOwner('transact', async (state) => ({
-      key: await state.enqueue(validEdit),
-      hasOwner: state.device.owner !== undefined,
-    }));
+    const { hasOwner, key } = await this.runAsOwner('transact', async (state) => {
+      checkState(state);
+      return { key: await state.enqueue(validEdit), hasOwner: state.device.owner !== undefined };
+    });
     this.followingSession?.notifyWrite();
     if (!hasOwner) {
       await this.context.tokens.refreshIdentity();
@@ -196,12 +201,19 @@ export class SyncClient {
   /** Withdraws the held write `key`, and only then queues `edit`, whose key it returns. */
   async replaceWrite(key: string, edit: Edit, options: CallOptions = {}): Promise<string> {
     const { context } = this;
-    await this.sendWithdrawal(validateEdit(edit).patient, key, options);
+    const { patient } = validateEdit(edit);
+    const { resumeCount } = this.database;
+    await this.sendWithdrawal(patient, key, options);
     if (this.context !== context) {
       // The store's next owner must not push the edit.
       throw createAbortError('the store was wiped');
     }
-    const newKey = await this.write(edit);
+    const newKey = await this.queueEdit(edit, ({ queue }) => {
+      // Another page may have had the store. Its wipe would have deleted the held write.
+      if (resumeCount !== this.database.resumeCount && !queue.get(key)) {
+        throw createAbortError('the store was wiped');
+      }
+    });
     await this.dismissWrite(key);
     return newKey;
   }

@@ -240,3 +240,14 @@ it('stores no page that was requested before another page wiped the store', asyn
 
   assert.deepEqual(await client.listPatients(), []);
 });
+
+it('queues no replacement after another page has wiped the store', async (context) => {
+  const { store, wipeInOtherClient } = await openSharedStore(context);
+  const withdraw = () => wipeInOtherClient().then(() => Response.json({ results: [] }));
+  const client = await openClient(context, { withdraw }, { store });
+  const edit = { patient: PATIENT, operations: [{ op: 'create', record: 'visit' }] };
+
+  await assert.rejects(client.replaceWrite('key', edit), { name: 'AbortError' });
+
+  assert.deepEqual(await client.listWrites(), []);
+});
