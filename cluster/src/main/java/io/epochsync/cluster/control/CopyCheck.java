@@ -12,7 +12,9 @@ import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.model.RecordCodec;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,10 +78,16 @@ public final class CopyCheck {
     if (completion.isDone()) {
       return;
     }
+    // A node without replicas has nothing to catch up with, so its files prove nothing.
+    Set<Integer> hosts =
+        cache.getState().getPlacements().stream()
+            .flatMap(placement -> placement.getHostedNodes().stream())
+            .collect(Collectors.toSet());
     List<Integer> nodes =
         cache.getState().getNodes().stream()
             .filter(node -> node.mode() != ClusterStatus.NodeMode.REMOVED)
             .map(NodeRecord::getId)
+            .filter(hosts::contains)
             .filter(node -> !host.getLostNodes().contains(node))
             .toList();
     Futures.continueOnLoop(
