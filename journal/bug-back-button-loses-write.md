@@ -8,8 +8,10 @@ An independent tester (a model) found it. Two pages of one application opened th
 
 A second tester found that an unfinished transaction of the cached page blocked the next one, and that a `pageshow` listener could precede the store's. The store now aborts its transactions, and resumes within any such listener.
 
-**Rejected.** The reload after a failed commit, because it deletes the writes that it does not know.
+That fix made its test hang in WebKitGTK in a full CI run. WebKit omits the `abort` event if the database is closed before the aborted transaction has started, so the store's call never settled. A client's calls would wait for the store's timeout. The call now rejects when `abort()` returns. A commit whose last request is done still waits for its event, because Chromium's `abort()` can return after it has sent the commit (read in its source, not reproduced).
 
-**Test.** The three tests of the back/forward cache in `browsers.test.js`, which dispatch the events. The tester's script passes with real navigation in WebKitGTK.
+**Rejected.** The reload after a failed commit, because it deletes the writes that it does not know. Rejecting on the requests' `error` events, because WebKit omits those too for a blocked transaction.
 
-**Cost.** A `write` in a `pagehide` listener throws if the page is being cached. A form that was open follows the rules of a restart. Safari was not tried.
+**Test.** The five tests of the back/forward cache in `browsers.test.js`, which dispatch the events. The tester's script passes with real navigation in WebKitGTK.
+
+**Cost.** A `write` in a `pagehide` listener, or one that is queued behind an aborted transaction, throws if the page is being cached. A form that was open follows the rules of a restart. Safari was not tried.

@@ -136,6 +136,15 @@ for (const [name, server] of serversByBrowser) {
       assert.equal(await server.call('commitAroundPageCache'), 0);
     });
 
+    it('rejects its blocked calls when it enters the back/forward cache', async () => {
+      assert.deepEqual(await server.call('blockCallsBeforePageCache'), Array(3).fill('rejected'));
+    });
+
+    it('reports the outcome of a commit that the back/forward cache interrupts', async () => {
+      const { isResolved, isStored } = await server.call('commitBeforePageCache');
+      assert.equal(isResolved, isStored);
+    });
+
     for (const release of RELEASES) {
       it(`opens a store of release ${release}`, async () => {
         const dump = JSON.parse(readFileSync(getReleasedFile(release, 'indexeddb.json'), 'utf8'));

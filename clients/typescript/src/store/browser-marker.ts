@@ -74,7 +74,7 @@ onmessage = ({ data, ports: [port] }) => {
 export interface BrowserMarkers {
   createMarker(name: string): Marker;
   /** Adds the rows that the markers need to a transaction on the table `segments`. */
-  writeRows?(segments: IDBObjectStore): void;
+  writeRows?(segments: IDBObjectStore): IDBRequest;
   /** Closes the markers within the current task. */
   abandon(): void;
   close(): Promise<void>;

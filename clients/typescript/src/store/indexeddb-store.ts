@@ -19,8 +19,8 @@ interface Connection {
   readonly markers: BrowserMarkers;
   readonly removalMarker: Marker;
   readonly identityMarker: Marker;
-  /** The unfinished transactions, which would block the next page for as long as this one is cached. */
-  readonly transactions: Set<IDBTransaction>;
+  /** One for each unfinished transaction, which would block the next page while this one is cached. */
+  readonly abortCallbacks: Set<() => void>;
   readonly releaseLock: ReleaseLock;
 }
 
@@ -84,7 +84,7 @@ async function openConnection(name: string, maxLockAttempts: number): Promise<Co
       markers,
       removalMarker: markers.createMarker(`epochsync-removals:${name}`),
       identityMarker: markers.createMarker(`epochsync-identity:${name}`),
-      transactions: new Set(),
+      abortCallbacks: new Set(),
       releaseLock,
     };
   } catch (error) {
@@ -166,11 +166,11 @@ class IndexedDbStore implements Store {
       }
     }
     this.hasReadMetadata = true;
-    const table = this.beginTransaction('readonly').objectStore('metadata');
-    const [keys, values] = await Promise.all([
-      awaitRequest(table.getAllKeys()),
-      awaitRequest(table.getAll()),
-    ]);
+    const transaction = this.beginTransaction('readonly');
+    const table = transaction.objectStore('metadata');
+    const requests = [table.getAllKeys(), table.getAll()] as const;
+    await this.awaitTransaction(transaction);
+    const [{ result: keys }, { result: values }] = requests;
     return new Map(keys.map((key, index) => [key as string, values[index] as string]));
   }
 
@@ -178,36 +178,33 @@ class IndexedDbStore implements Store {
     const transaction = this.beginTransaction('readonly');
     const table = transaction.objectStore('segments');
     const requests = keys.map((key) => table.get(key));
-    await awaitCompletion(transaction);
+    await this.awaitTransaction(transaction);
     return requests.map((request) => request.result as Uint8Array | undefined);
   }
 
   async commit(batch: WriteBatch, signal?: AbortSignal): Promise<void> {
     if (batch.isEmpty()) {
       // This throws if the browser has closed or deleted the database.
-      this.beginTransaction('readonly');
+      this.awaitTransaction(this.beginTransaction('readonly')).catch(() => undefined);
       return;
     }
     const transaction = this.beginTransaction('readwrite');
-    signal?.addEventListener('abort', () => tryAbortTransaction(transaction));
+    let lastWrite: IDBRequest | undefined;
     try {
       for (const name of TABLES) {
         const table = transaction.objectStore(name);
         for (const [key, value] of batch[name]) {
-          if (value === null) {
-            table.delete(key);
-          } else {
-            table.put(value, key);
-          }
+          lastWrite = value === null ? table.delete(key) : table.put(value, key);
         }
       }
-      this.getConnection().markers.writeRows?.(transaction.objectStore('segments'));
+      const { markers } = this.getConnection();
+      lastWrite = markers.writeRows?.(transaction.objectStore('segments')) ?? lastWrite;
     } catch (error) {
       // Otherwise the requests that were already made would commit by themselves.
       transaction.abort();
       throw error;
     }
-    await awaitCompletion(transaction);
+    await this.awaitTransaction(transaction, lastWrite, signal);
   }
 
   setDisconnectListener(listener: () => void): void {
@@ -270,34 +267,63 @@ class IndexedDbStore implements Store {
   }
 
   private beginTransaction(mode: IDBTransactionMode): IDBTransaction {
-    const { database, transactions } = this.getConnection();
+    const { database } = this.getConnection();
     try {
-      const transaction = database.transaction(TABLES, mode, { durability: 'strict' });
-      transactions.add(transaction);
-      for (const type of ['complete', 'abort']) {
-        transaction.addEventListener(type, () => transactions.delete(transaction));
-      }
-      return transaction;
+      return database.transaction(TABLES, mode, { durability: 'strict' });
     } catch (cause) {
       throw new StoreError('closed', `the connection to store ${this.name} is closed`, { cause });
     }
+  }
+
+  /**
+   * Waits for `transaction`, which a suspension or `signal` aborts. WebKit can omit the `abort` event
+   * if the database is closed next, so the promise rejects as soon as no write can take effect.
+   *
+   * @param lastWrite the last request of a `readwrite` transaction. Once it is done, the transaction
+   *   can commit although `abort` has not thrown, and only its event gives the outcome.
+   */
+  private awaitTransaction(
+    transaction: IDBTransaction,
+    lastWrite?: IDBRequest,
+    signal?: AbortSignal,
+  ): Promise<void> {
+    const { abortCallbacks } = this.getConnection();
+    return new Promise((resolve, reject) => {
+      const abortTransaction = (): void => {
+        const mayCommit = lastWrite?.readyState === 'done';
+        if (tryAbortTransaction(transaction) && !mayCommit) {
+          reject(createAbortError());
+        }
+      };
+      abortCallbacks.add(abortTransaction);
+      signal?.addEventListener('abort', abortTransaction);
+      awaitCompletion(transaction)
+        .finally(() => abortCallbacks.delete(abortTransaction))
+        .then(resolve, reject);
+    });
   }
 }
 
 /** Releases `connection` without waiting, because a cached page runs no further task. */
 function abandonConnection(connection: Connection | undefined): void {
-  connection?.transactions.forEach(tryAbortTransaction);
+  connection?.abortCallbacks.forEach((abortTransaction) => abortTransaction());
   connection?.database.close();
   connection?.markers.abandon();
   void connection?.releaseLock();
 }
 
-function tryAbortTransaction(transaction: IDBTransaction): void {
+function tryAbortTransaction(transaction: IDBTransaction): boolean {
   try {
     transaction.abort();
+    return true;
   } catch {
     // It is already committing, and every later transaction waits for it.
+    return false;
   }
+}
+
+function createAbortError(): Error {
+  return new Error('IndexedDB transaction was aborted');
 }
 
 async function openDatabase(name: string): Promise<IDBDatabase> {
@@ -330,7 +356,7 @@ function awaitCompletion(transaction: IDBTransaction): Promise<void> {
       resolve();
     };
     transaction.onabort = () => {
-      reject(transaction.error ?? new Error('IndexedDB transaction was aborted'));
+      reject(transaction.error ?? createAbortError());
     };
   });
 }

@@ -43,8 +43,8 @@ export class SessionMarkers implements BrowserMarkers {
   }
 
   /** Each commit repeats the ID, because the browser can evict the database during a session. */
-  writeRows(segments: IDBObjectStore): void {
-    segments.put(this.session, SESSION_KEY);
+  writeRows(segments: IDBObjectStore): IDBRequest {
+    return segments.put(this.session, SESSION_KEY);
   }
 
   abandon(): void {

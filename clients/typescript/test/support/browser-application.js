@@ -1,5 +1,5 @@
 import { openIndexedDbStore, SyncClient } from '../../dist/index.js';
-import { WriteBatch } from '../../dist/store/store.js';
+import { TABLES, WriteBatch } from '../../dist/store/store.js';
 import { createApplication, serveCalls } from './platform-application.js';
 import { inspectStore, restoreIndexedDb } from './released-store.js';
 
@@ -114,6 +114,49 @@ const application = {
     await resumption;
     await commit;
     return (await store.readMetadata().finally(() => store.close())).size;
+  },
+  /** Returns the statuses of a store's calls that another connection blocked when the page was cached. */
+  blockCallsBeforePageCache: async () => {
+    const store = await openIndexedDbStore('cached-blocked');
+    const request = indexedDB.open('cached-blocked');
+    await new Promise((resolve) => (request.onsuccess = resolve));
+    const table = request.result.transaction(TABLES, 'readwrite').objectStore('metadata');
+    let isBlocking = true;
+    const repeatRequest = () => isBlocking && (table.count().onsuccess = repeatRequest);
+    repeatRequest();
+    const batch = new WriteBatch();
+    batch.metadata.set('unfinished', '');
+    const calls = [store.readMetadata(), store.readSegments(['key']), store.commit(batch)];
+    globalThis.dispatchEvent(new PageTransitionEvent('pagehide', { persisted: true }));
+    const results = await Promise.allSettled(calls);
+    isBlocking = false;
+    request.result.close();
+    await store.close();
+    return results.map(({ status }) => status);
+  },
+  /** Returns whether a commit resolved, and whether its row exists, if the page was cached in the task after its last request. */
+  commitBeforePageCache: async () => {
+    const store = await openIndexedDbStore('cached-outcome');
+    const key = crypto.randomUUID();
+    const batch = new WriteBatch();
+    batch.metadata.set(key, '');
+    const { put } = IDBObjectStore.prototype;
+    let lastRequest;
+    IDBObjectStore.prototype.put = function (...parameters) {
+      return (lastRequest = put.apply(this, parameters));
+    };
+    const commit = Promise.allSettled([store.commit(batch)]);
+    IDBObjectStore.prototype.put = put;
+    const { port1, port2 } = new MessageChannel();
+    lastRequest.addEventListener('success', () => port1.postMessage(''));
+    await new Promise((resolve) => (port2.onmessage = resolve));
+    for (const type of ['pagehide', 'pageshow']) {
+      globalThis.dispatchEvent(new PageTransitionEvent(type, { persisted: true }));
+    }
+    const [{ status }] = await commit;
+    await store.resume();
+    const metadata = await store.readMetadata().finally(() => store.close());
+    return { isResolved: status === 'fulfilled', isStored: metadata.has(key) };
   },
   inspectDump: async (name, dump) => {
     await restoreIndexedDb(name, dump);
