@@ -8,6 +8,6 @@ Found by an independent tester (a model). A form was opened after an admission a
 
 **Not chosen.** With the copy's history instead, base version 0 would state that the author had seen imported values.
 
-**Test.** `cases/devices/form-of-admission-rejected-after-restore` fails without the fix in Java, Node.js and Chromium. `ReplayTest.formOfAdmissionCreatesThePatientButDoesNotShowItAfterResync` also checks that the write does not show a removed patient.
+**Test.** `cases/devices/form-of-admission-rejected-after-restore` fails without the fix in Java, Node.js and Chromium, in the scenario that pushes the note before a cursor closes the cluster. `ReplayTest.formOfAdmissionCreatesThePatientButDoesNotShowItAfterResync` also checks that the write does not show a removed patient.
 
 **Cost.** After such a restore, the note can get a lower version than the replayed admission, and creates the patient in the team of its copy. Speed was not measured.

@@ -1,19 +1,29 @@
 // After an undeclared restore has lost an admission, a note is applied or held, also if its form was opened
 // before a page delivered the patient.
-import { assertTrue, buildEdit, generateId, retryCheck, runScenarios } from '../harness/index.mjs';
+import {
+  assertTrue,
+  buildEdit,
+  generateId,
+  retryCheck,
+  runScenarios,
+  startBlockingProxies,
+} from '../harness/index.mjs';
 
 const KINDS = ['java', 'node', 'browser'];
 const NOTE = 'Dressing changed.';
 const VARIANTS = {
+  'the note is pushed before the cluster closes': { opensFormBeforeSync: true, pushesFirst: true },
   'the form is opened before the sync': { opensFormBeforeSync: true },
   'control: the form is opened after the sync': { opensFormBeforeSync: false },
 };
 const fixtures = [];
 
 async function restoreCluster(cluster) {
+  const link = {};
+  const proxyUrls = await startBlockingProxies(cluster, link);
   const addFixture = async (name, kind) =>
     fixtures.push({
-      ...(await cluster.createFixture(kind)),
+      ...(await cluster.createFixture(kind, { proxyUrls })),
       ...VARIANTS[name],
       name,
       kind,
@@ -36,13 +46,18 @@ async function restoreCluster(cluster) {
     Object.keys(VARIANTS).flatMap((name) => KINDS.map((kind) => addFixture(name, kind))),
   );
   await cluster.restoreDisksAfter(() => Promise.all(fixtures.map(admitPatient)));
+  await cluster.pushBeforeClosure(
+    fixtures.filter(({ pushesFirst }) => pushesFirst).map(({ device }) => device),
+    link,
+  );
+  cluster.startReopening();
 }
 
-const createScenario = (name) => (cluster, kind) => {
+const createScenario = (name) => async (cluster, kind) => {
   const { device, patient } = fixtures.find(
     (fixture) => fixture.name === name && fixture.kind === kind,
   );
-  return retryCheck(async () => {
+  await retryCheck(async () => {
     await device.sync();
     const stored = JSON.stringify({
       chart: await cluster.getChart(patient),
@@ -53,6 +68,7 @@ const createScenario = (name) => (cluster, kind) => {
       `the server lacks the note: ${stored}; the tablet lists ${await device.listWrites()}`,
     );
   }, 10_000);
+  cluster.assertReopened();
 };
 
 await runScenarios(

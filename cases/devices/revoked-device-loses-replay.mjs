@@ -47,6 +47,7 @@ const createScenario = (isRevoked) => async (cluster, kind) => {
     });
     assertTrue(stored.includes(NOTE), 'the server lacks the note');
   }, 6000);
+  await cluster.assertOpen();
 };
 
 await runScenarios(

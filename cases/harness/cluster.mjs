@@ -14,6 +14,7 @@ export const generateId = (prefix) => `${prefix}-${randomBytes(6).toString('hex'
 
 export class Cluster {
   directory = CASE_DIRECTORY;
+  hasClosed = false;
   dataDirectory = `${CASE_DIRECTORY}/cluster`;
   baseUrls = [0, 1, 2].map((node) => `http://127.0.0.1:${Number(CASE_BASE_PORT) + node}`);
 
@@ -46,7 +47,8 @@ export class Cluster {
   }
 
   async stop() {
-    clearInterval(this.openingTimer);
+    clearTimeout(this.reopeningTimer);
+    this.reopeningTimer = undefined;
     if (this.process?.kill()) {
       await once(this.process, 'exit');
     }
@@ -54,7 +56,7 @@ export class Cluster {
 
   /**
    * Copies every node's disk, calls `writeLostHistory`, and then restores the copies as snapshots of
-   * block devices, without a declaration. Whenever a cursor closes the cluster, it is opened again.
+   * block devices, without a declaration. The cluster is open until a cursor shows the restore.
    */
   async restoreDisksAfter(writeLostHistory) {
     await this.stop();
@@ -68,10 +70,56 @@ export class Cluster {
     fs.rmSync(this.dataDirectory, { recursive: true });
     fs.renameSync(`${this.directory}/backup`, this.dataDirectory);
     await this.start();
-    this.openingTimer = setInterval(
-      () => this.sendRequest('POST', 'admin/cluster/open').catch(() => {}),
+    await this.assertOpen();
+  }
+
+  async isClosed() {
+    return (await this.callAdmin('GET', 'cluster')).isClosed;
+  }
+
+  async assertOpen() {
+    assertEqual(await this.isClosed(), false, 'isClosed');
+  }
+
+  /**
+   * Pushes the queued writes of `devices`, which use the blocking proxies of `link`, and asserts that the cluster stays
+   * open. A pull would close it, and a pull or a status call would replay the lost writes first.
+   */
+  async pushBeforeClosure(devices, link) {
+    const pushQueue = async (device) => {
+      await device.startFollowing();
+      await retryCheck(async () =>
+        assertTrue(!(await device.listWrites()).includes('queued'), 'a write is still queued'),
+      );
+      await device.stopFollowing();
+    };
+    link.blockedPath = /(pull|status)$/;
+    await Promise.all(devices.map(pushQueue));
+    await this.assertOpen();
+    link.blockedPath = undefined;
+  }
+
+  /** Opens the cluster whenever it has closed itself, until `stop` or an error, which `assertReopened` throws. */
+  startReopening() {
+    const reopenIfClosed = async () => {
+      if (await this.isClosed()) {
+        this.hasClosed = true;
+        await this.callAdmin('POST', 'cluster/open');
+      }
+      this.reopeningTimer?.refresh();
+    };
+    this.reopeningTimer = setTimeout(
+      () => reopenIfClosed().catch((error) => (this.reopeningError = error)),
       500,
     );
+  }
+
+  /** Asserts that the cluster has closed itself since `startReopening`, and that no opening failed. */
+  assertReopened() {
+    if (this.reopeningError) {
+      throw this.reopeningError;
+    }
+    assertTrue(this.hasClosed, 'the cluster has not closed itself after the restore');
   }
 
   signToken(claims) {

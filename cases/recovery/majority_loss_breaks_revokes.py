@@ -8,7 +8,7 @@ A cluster whose partitions disagree must close instead, and a restore of its exp
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from checks import assert_equal, log_message, run_scenarios, wait_until
+from checks import assert_equal, assert_true, log_message, run_scenarios, wait_until
 from cluster import create_mutation
 from restorable_cluster import RestorableCluster
 
@@ -30,6 +30,23 @@ def revoke_user(cluster, team, user):
 def is_closed(cluster):
     status, response = cluster.send_request(REMAINING_NODE, "GET", "/v1/admin/cluster")
     return status == 200 and response["isClosed"]
+
+
+def check_tablet_is_refused(cluster, node, token):
+    """Once node has learned of the closure, it must refuse a pull of each team and a push for that reason."""
+
+    def is_refusal(status, response):
+        return status == 503 and "closed permanently" in str(response)
+
+    assert_true(
+        wait_until(lambda: is_refusal(*cluster.send_request(node, "GET", "/v1/teams", None, token)), 30),
+        f"node {node} does not refuse a tablet's list of teams",
+    )
+    requests = [(f"/v1/teams/{team}/pull", {}) for team in TEAMS]
+    requests.append(("/v1/push", {"mutations": [create_mutation("shared", "refused", {"pulse": 60})]}))
+    for path, body in requests:
+        status, response = cluster.send_request(node, "POST", path, body, token)
+        assert_true(is_refusal(status, response), f"{path} on node {node} returned {status}: {response}")
 
 
 def check_new_calls(cluster, token, intact_team):
@@ -83,6 +100,8 @@ def check_recovery(is_remaining_node_behind):
         path = f"/v1/admin/teams/{intact_team}/members/{USERS[0]}"
         assert_equal(cluster.send_with_retry("DELETE", path, retry_timeout=1)[0], 503, "status of a revoke")
         assert_equal(cluster.send_with_retry("POST", "/v1/admin/cluster/open")[0], 409, "status of the opening")
+        for node in cluster.nodes:
+            check_tablet_is_refused(cluster, node, token)
         archive_options = cluster.create_archive_options()
         settings = cluster.take_backup(archive_options)
     with RestorableCluster(cluster, settings, heap="400m") as successor:
