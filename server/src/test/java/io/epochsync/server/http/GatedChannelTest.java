@@ -49,6 +49,9 @@ class GatedChannelTest {
   private final TestServer server;
   private final RawConnection reader;
 
+  /** The state of a page of {@code pageBytes} before its reader has read anything. */
+  private record StalledPage(int pageBytes, int receivedBytes, boolean isWritten) {}
+
   GatedChannelTest(boolean usesTls, @TempDir Path directory) throws Exception {
     server = new TestServer(directory, usesTls ? Map.of("tls", TestConfig.TLS) : Map.of());
     reader = server.connect("tablet");
@@ -123,28 +126,23 @@ class GatedChannelTest {
 
   @Test
   void pageWhoseTailCrossesTheReceiveWindowContinuesWhenItOpens() throws Exception {
-    int pageBytes;
-    try (RawConnection stalled = server.connect("stalled")) {
-      sendPage(server.openChannel(stalled, Frame.MEDIA_TYPE), LARGE_PAGE_BYTES, true);
-      deliverOnAnotherConnection();
-      pageBytes = stalled.countUnreadBytes() - stalled.readHead().length();
-    }
-    // Without TLS, only the framing and the end of the first page exceed the window. With TLS, the
-    // stalled reader's window was not full, so the page grows until it no longer fits.
-    for (; pageBytes < MAX_RECEIVED_BYTES; pageBytes += 256) {
-      try (RawConnection connection = server.connect("tablet-" + pageBytes)) {
-        TestTransmission page =
-            sendPage(server.openChannel(connection, Frame.MEDIA_TYPE), pageBytes, true);
-        deliverOnAnotherConnection();
-        boolean crossesWindow = !page.isWritten();
-        assertThat(page.getCheckCount()).as("attempts to write").isLessThan(100);
-        assertThat(connection.readChunkedBody()).isEqualTo(page.encodeFrames());
-        if (crossesWindow) {
-          return;
-        }
+    // The window depends on the kernel and on TLS, so a bisection finds the largest page that fits.
+    StalledPage fitting = sendToStalledReader(SMALL_PAGE_BYTES);
+    StalledPage crossing = sendToStalledReader(MAX_RECEIVED_BYTES);
+    while (crossing.pageBytes - fitting.pageBytes > WriteLimit.TAIL_BYTES / 2) {
+      StalledPage middle = sendToStalledReader((fitting.pageBytes + crossing.pageBytes) / 2);
+      if (middle.isWritten) {
+        fitting = middle;
+      } else {
+        crossing = middle;
       }
     }
-    throw new AssertionError("every page below " + MAX_RECEIVED_BYTES + " bytes fits the window");
+    assertThat(fitting.isWritten).isTrue();
+    assertThat(crossing.isWritten).isFalse();
+    int framingBytes = fitting.receivedBytes - fitting.pageBytes;
+    assertThat(crossing.pageBytes + framingBytes - crossing.receivedBytes)
+        .as("bytes that wait for the window")
+        .isEqualTo(WriteLimit.TAIL_BYTES);
   }
 
   @Test
@@ -262,6 +260,22 @@ class GatedChannelTest {
     TestTransmission page = sendPage(channel, SMALL_PAGE_BYTES, isLast);
     waitUntil("the page is written", page::isWritten);
     return page;
+  }
+
+  /** Also checks that the server does not spin during the stall, and then completes the page. */
+  private StalledPage sendToStalledReader(int pageBytes) throws Exception {
+    try (RawConnection stalled = server.connect("stalled-" + pageBytes)) {
+      TestTransmission page =
+          sendPage(server.openChannel(stalled, Frame.MEDIA_TYPE), pageBytes, true);
+      waitUntil("the page has started", () -> page.getCheckCount() > 0);
+      deliverOnAnotherConnection();
+      StalledPage state =
+          page.callWhileFrozen(
+              () -> new StalledPage(pageBytes, stalled.countUnreadBytes(), page.isWritten()));
+      assertThat(page.getCheckCount()).as("attempts to write").isLessThan(100);
+      assertThat(stalled.readChunkedBody()).isEqualTo(page.encodeFrames());
+      return state;
+    }
   }
 
   /** Sends a byte, which the server's kernel answers with a reset if it has dropped the socket. */
