@@ -50,7 +50,8 @@ public final class NoteWriter {
 
   /** Opens a Java client, whose link is faulty until {@link #repairLinks}. */
   public SyncClient openClient(Author author, Storage storage) {
-    TabletRuntime runtime = new TabletRuntime(cluster, author, choices, () -> isLinkFaulty, 0);
+    TabletRuntime runtime =
+        new TabletRuntime(cluster, author, choices, () -> isLinkFaulty, 0, () -> {});
     List<String> urls = cluster.getNodes().stream().map(SimulatedNode::getClientUrl).toList();
     return SyncClient.open(
         ClientConfig.of(urls, () -> "token"),

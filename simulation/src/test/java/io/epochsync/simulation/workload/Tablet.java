@@ -52,14 +52,17 @@ public final class Tablet implements SyncListener {
   private final Set<String> deliveredPatients = new TreeSet<>();
   private final List<Event> notices = new ArrayList<>();
 
-  /** By patient, the time in microseconds of its last removal while the client was following. */
-  private final Map<String, Long> followedRemovalTimes = new LinkedHashMap<>();
+  /** The patients of the removals while the client was following, in the order of the notices. */
+  private final List<String> followedRemovals = new ArrayList<>();
 
   private final double holdProbability;
   private SyncClient client;
   private long clockErrorMillis;
   private boolean isLinkFaulty;
   private boolean isFollowing;
+
+  /** The number of {@link #followedRemovals} that the client made before its latest sync ended. */
+  private int removalCountAtSyncEnd;
 
   public Tablet(SimulatedCluster cluster, Author author, int maxPageBytes) {
     this.cluster = cluster;
@@ -159,17 +162,20 @@ public final class Tablet implements SyncListener {
     List<String> keys = List.copyOf(editsByKey.keySet());
     CompletableFuture<Void> result = new CompletableFuture<>();
     cluster.handleResult(
-        client.sync(SYNC_TIMEOUT),
-        _ -> {
+        client.sync(SYNC_TIMEOUT).thenApply(_ -> removalCountAtSyncEnd),
+        removalCountAtCompletion -> {
           checkers.statistics().countEvent("syncs");
           keys.forEach(this::checkEdit);
           // A time skip during the sync can hide the teams that were pulled before it.
           boolean mayHideTeams =
               cluster.getWallMillis() - startWallMillis > config.maxOfflineDuration().toMillis();
-          checkers
-              .writes()
-              .listPatients()
-              .forEach(patient -> checkPatient(patient, startTime, mayHideTeams));
+          // A stream can remove the newest copy between the end of the sync and this call.
+          // The patient is then hidden until its other copy reaches that version.
+          List<String> laterRemovals =
+              followedRemovals.subList(removalCountAtCompletion, followedRemovals.size());
+          for (String patient : checkers.writes().listPatients()) {
+            checkPatient(patient, startTime, mayHideTeams || laterRemovals.contains(patient));
+          }
           result.complete(null);
         },
         result::completeExceptionally);
@@ -211,7 +217,7 @@ public final class Tablet implements SyncListener {
   public void onNotice(String team, Event notice) {
     notices.add(notice);
     if (isFollowing && notice instanceof Event.RemovePatient removal) {
-      followedRemovalTimes.put(removal.patient(), cluster.getScheduler().getTimeMicros());
+      followedRemovals.add(removal.patient());
     }
   }
 
@@ -292,12 +298,8 @@ public final class Tablet implements SyncListener {
             hasAccess);
   }
 
-  private void checkPatient(String patient, long startTime, boolean mayHideTeams) {
+  private void checkPatient(String patient, long startTime, boolean mayBeHidden) {
     long version = readVersion(patient);
-    // A stream can remove the newest copy between the end of the sync and this call, which are at
-    // one instant. The patient is then hidden until its other copy reaches that version.
-    boolean mayAwaitOtherCopy =
-        followedRemovalTimes.getOrDefault(patient, -1L) == cluster.getScheduler().getTimeMicros();
     checkers
         .violations()
         .require(
@@ -312,7 +314,7 @@ public final class Tablet implements SyncListener {
         .violations()
         .require(
             !checkers.access().hasCertainAccess(author, patient, startTime)
-                || ((mayHideTeams || mayAwaitOtherCopy) && version < 0)
+                || (mayBeHidden && version < 0)
                 || version >= checkers.writes().getVersionAcknowledgedBefore(patient, startTime),
             "I3: a tablet lacks an acknowledged write or patient after a sync",
             author,
@@ -346,7 +348,13 @@ public final class Tablet implements SyncListener {
 
   private void openClient() {
     TabletRuntime runtime =
-        new TabletRuntime(cluster, author, choices, () -> isLinkFaulty, clockErrorMillis);
+        new TabletRuntime(
+            cluster,
+            author,
+            choices,
+            () -> isLinkFaulty,
+            clockErrorMillis,
+            () -> removalCountAtSyncEnd = followedRemovals.size());
     client =
         SyncClient.open(
             config,

@@ -49,18 +49,21 @@ final class TabletRuntime implements Transport, Scheduler {
   private final Choices choices;
   private final BooleanSupplier isLinkFaulty;
   private final long clockErrorMillis;
+  private final Runnable onCompletionScheduled;
 
   TabletRuntime(
       SimulatedCluster cluster,
       Author author,
       Choices choices,
       BooleanSupplier isLinkFaulty,
-      long clockErrorMillis) {
+      long clockErrorMillis,
+      Runnable onCompletionScheduled) {
     this.cluster = cluster;
     this.author = author;
     this.choices = choices;
     this.isLinkFaulty = isLinkFaulty;
     this.clockErrorMillis = clockErrorMillis;
+    this.onCompletionScheduled = onCompletionScheduled;
   }
 
   @Override
@@ -83,6 +86,13 @@ final class TabletRuntime implements Transport, Scheduler {
     AtomicReference<Runnable> pendingTask = new AtomicReference<>(task);
     cluster.getScheduler().scheduleMillis(delayMillis, () -> pendingTask.get().run());
     return () -> pendingTask.set(() -> {});
+  }
+
+  /** The client calls this after the notices that precede a sync's end, and before later ones. */
+  @Override
+  public void runCompletionTask(Runnable task) {
+    onCompletionScheduled.run();
+    Scheduler.super.runCompletionTask(task);
   }
 
   /** Like a load balancer, a faulty link can pass a request to any node. */
