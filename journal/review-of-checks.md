@@ -19,8 +19,9 @@ An independent reviewer (a model), who wrote none of these checks, asked of each
 With these changes, 758 of 760 seeds and all of 100 drills passed.
 
 **Seed 1049 failed I3, and the check was wrong.** A following client finished a sync. At the same instant, but before the check ran, its stream removed the
-newer copy of a shared patient, which [hides the patient](bug-older-copy-of-shared-patient.md) until the other copy is as new. I3 now permits an absent patient after such a removal, only
-at that instant and only while following.
+newer copy of a shared patient, which [hides the patient](bug-older-copy-of-shared-patient.md) until the other copy is as new. I3 now permits an absent patient only after a removal
+that a following client made after the sync's end. The order of the client's notifications shows that. Comparing with the completion of the sync's future was rejected:
+it comes one task later, and fails this seed.
 
 **Seed 3354 failed I6, and the check was right.** A replay sent a dependency without a version, after both keys had expired. The model was first relaxed to accept that,
 which hid [a bug](bug-clock-decides-key-expiry.md): the client had no reason to replay. The relaxation is undone, and the seed passes with the fix.
@@ -59,6 +60,15 @@ The seeds 1 to 72 passed with these changes. The test still has no IndexedDB, fu
 | `NettyEventLoopTest` submits from a timer. | As strict for the order of the two queues. A bulk task at the end of a time slice is intended, and breaks no promise. |
 | `ErasureHistoryTest.splitsOversizedSegmentForRecordPurge` has 70 notes instead of 30. | As strict for the new threshold of 12 MiB, with the same assertions. No test bounds the heap for a segment just below it. |
 | `RestoreTest.keepsTheReportsOfTwoTargetsWithOnePathApart` gives the report of 0.3.0 a backup that never expires. | **Less strict.** Another machine's report at the same path now drops an overdue backup of that report, so `backupsExpireAt` can be null too early until its own `backup run` reports again. The old input cannot be restored without [the opposite bug](bug-restored-report-of-old-release.md): a report without a target ID is the same in both cases. Reports with an ID keep overdue backups, which the test still checks. |
+
+## Tests that a second review found weaker
+
+| Test | Weakness | Change |
+| --- | --- | --- |
+| I3 | Any removal at the instant of the check excused an absent patient, also one in the sync's last page. | The removal must follow the sync's end. |
+| `form-of-admission-rejected-after-restore`, `form-of-moved-admission` | The cluster closed itself, and the admission was replayed before the note. Without the fix, the first passed with all clients, and the second with Node.js. | A new scenario pushes the note while the cluster is open, and fails without the fix with each client. Both cases assert the later closure, and `revoked-device-loses-replay` asserts that there is none. |
+| `majority_loss_breaks_revokes` | No tablet called the closed cluster. | Every node must refuse a list of teams, pulls and a push, and name the closure. |
+| `GatedChannelTest.pageWhoseTailCrossesTheReceiveWindowContinuesWhenItOpens` | Steps of 256 bytes could miss the tail of 64 bytes. | A bisection finds the window, and exactly the tail must wait. With a busy loop in `SocketWriter`, it fails with and without TLS. |
 
 ## Skipped tests
 
