@@ -1,7 +1,7 @@
 // The client's choice of nodes, connections and sizes, against scripted responses.
 import assert from 'node:assert/strict';
 import { it } from 'node:test';
-import { setTimeout as sleep } from 'node:timers/promises';
+import { setImmediate, setTimeout as sleep } from 'node:timers/promises';
 import { ApiError, NetworkError } from '@epochsync/client';
 import { PullScheduler } from '../dist/sync/pull-scheduler.js';
 import { Route } from '../dist/sync/route.js';
@@ -192,6 +192,39 @@ it('gives more time to only one of the pulls that share connections', async () =
     ['north', false],
     ['south', true],
   ]);
+});
+
+// Expected to fail: see the known issues in the README.
+it("does not yet probe a team while other teams' slow probes are pending", async () => {
+  const listProbedTeams = async (slowTeamCount) => {
+    const probedTeams = [];
+    const context = {
+      config: { pollIntervalMillis: 1 },
+      hasStreamingFetch: false,
+      getTeamState: () => ({ pull: { downloadMillis: 0 } }),
+    };
+    const scheduler = new PullScheduler(
+      context,
+      { isRunning: () => false, startTask: (name, team, runAttempt) => runAttempt({}) },
+      true,
+    );
+    scheduler.sendPull = (_, { team }) => {
+      probedTeams.push(team);
+      return blockForever();
+    };
+    for (let index = 0; index < slowTeamCount; index++) {
+      scheduler.startPull(`slow-${index}`);
+    }
+    scheduler.startPull('team-with-removal');
+    // The scheduler starts probes in microtasks, which all run before this resolves.
+    await setImmediate();
+    return probedTeams;
+  };
+
+  assert.deepEqual(await listProbedTeams(1), ['slow-0', 'team-with-removal']);
+  const probedTeams = await listProbedTeams(6);
+  assert.throws(() => assert.ok(probedTeams.includes('team-with-removal')), assert.AssertionError);
+  assert.deepEqual(probedTeams, ['slow-0', 'slow-1']);
 });
 
 it('follows 50 teams on 5 connections, of which 3 are streams', async (context) => {
