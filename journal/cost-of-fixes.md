@@ -6,6 +6,8 @@ machine with three servers, alternately on 0.3.0 (9dab0d6d) and on the fixed cod
 | Fixed code | Its catch-up p99, s | That of 0.3.0, s | Ratio of the medians |
 | --- | --- | --- | --- |
 | afb8b1cf | 8.34, 11.70, 12.40 | 7.89, 7.37, 9.49 | 1.48 |
+| ddcbdf53 | 9.19, 7.98, 9.15 | 8.95, 9.38, 9.66 | 0.98 |
 
 The two slow runs of afb8b1cf waited longest for the host's processors, but their servers also used about 35% more processor time, so a real
-slowdown is possible. No fix was measured by itself, and none was undone for its speed.
+slowdown seemed possible. It did not recur with ddcbdf53, which has those fixes, the lease watchdog and the admission of loads. The host's processor time
+of its runs was 1.01 times that of 0.3.0, and their wall time 1.04 times. No fix was measured by itself, and none was undone for its speed.
