@@ -8,6 +8,8 @@ An independent tester (a model) found it in the [fix for the back/forward cache]
 
 A further tester found that a pending `replaceWrite` queued its edit for the next user. After a return, it now fails unless the store still has the held write.
 
-**Test.** `hiding.test.js`, the three tests with "another page".
+The next one did the same in WebKit with plain `write` calls that waited behind a commit. An edit now fails if the return that follows its call finds another owner, or none.
+
+**Test.** `hiding.test.js`, the four tests with "another page".
 
 **Cost.** After a return, the client needs `getToken` to succeed once, as after a restart.

@@ -138,7 +138,11 @@ export class SyncClient {
   /** @param checkState runs first in the transaction, and throws to refuse `edit` */
   private async queueEdit(edit: Edit, checkState: (state: LocalState) => void): Promise<string> {
     const validEdit = validateEdit(edit);
+    const { ownerChangeCount } = this.database;
     const { hasOwner, key } = await this.runAsOwner('transact', async (state) => {
+      if (ownerChangeCount !== this.database.ownerChangeCount) {
+        throw createAbortError('another page has wiped the store');
+      }
       checkState(state);
       return { key: await state.enqueue(validEdit), hasOwner: state.device.owner !== undefined };
     });

@@ -241,6 +241,22 @@ it('stores no page that was requested before another page wiped the store', asyn
   assert.deepEqual(await client.listPatients(), []);
 });
 
+it('queues no edit of the former owner after another page has wiped the store', async (context) => {
+  const { store, wipeInOtherClient } = await openSharedStore(context);
+  const client = await openClient(context, {}, { store });
+  await client.sync();
+  const edit = { patient: PATIENT, operations: [{ op: 'create', record: 'visit' }] };
+  await wipeInOtherClient();
+
+  const results = await Promise.allSettled([client.write(edit), client.write(edit)]);
+
+  assert.deepEqual(
+    results.map(({ reason }) => reason?.name),
+    ['AbortError', 'AbortError'],
+  );
+  assert.deepEqual(await client.listWrites(), []);
+});
+
 it('queues no replacement after another page has wiped the store', async (context) => {
   const { store, wipeInOtherClient } = await openSharedStore(context);
   const withdraw = () => wipeInOtherClient().then(() => Response.json({ results: [] }));

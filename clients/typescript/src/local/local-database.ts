@@ -27,6 +27,8 @@ export type DeferrableAction = (state: LocalState) => void;
 export class LocalDatabase {
   /** Increases when another client may have wiped the store. No earlier token or response may fill it. */
   resumeCount = 0;
+  /** Increases when a return finds that the store has lost its owner. No earlier edit may enter it. */
+  ownerChangeCount = 0;
   private readonly mutex = new Semaphore(1);
   private readonly store: GuardedStore;
   private readonly removalMarker: GuardedMarker;
@@ -40,6 +42,8 @@ export class LocalDatabase {
   private user: string | undefined;
   /** The patients of the state before a suspension, until the store has been read again. */
   private outdatedPatients: string[] | undefined;
+  /** The same for the user who owned that state. */
+  private outdatedUser: string | undefined;
   private isClosed = false;
 
   constructor(
@@ -213,6 +217,7 @@ export class LocalDatabase {
   /** Starts again from the store's rows and markers, as a new process does. */
   private async resumeStore(): Promise<void> {
     const patients = (this.outdatedPatients ??= listShownPatients(this.state));
+    this.outdatedUser ??= this.getOwningUser();
     this.state = undefined;
     this.resumeCount++;
     this.metadata = new Map();
@@ -222,11 +227,19 @@ export class LocalDatabase {
       await this.store.resume();
     }
     await this.readStore();
+    if (this.outdatedUser !== undefined && this.outdatedUser !== this.getOwningUser()) {
+      this.ownerChangeCount++;
+    }
     this.outdatedPatients = undefined;
+    this.outdatedUser = undefined;
     this.listeners.emit('change', {
       patients: [...new Set([...patients, ...listShownPatients(this.state)])],
     });
     this.listeners.emit('requeue', undefined);
+  }
+
+  private getOwningUser(): string | undefined {
+    return this.state?.device.owner?.user;
   }
 
   /** Stores that a team is hidden, so that setting the clock back does not show it again. */
