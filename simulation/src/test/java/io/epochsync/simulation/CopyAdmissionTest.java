@@ -153,7 +153,7 @@ final class CopyAdmissionTest {
     scenario.scheduler.runFor(20_000);
     assertThat(assignment).isNotDone();
 
-    setSpareBytes(50_000_000, scenario.cluster.getNodes());
+    setSpareBytes(23_000_000, scenario.cluster.getNodes());
     scenario.awaitResult(assignment);
   }
 
