@@ -12,7 +12,8 @@ Found by an independent tester (a model). Eight concurrent imports of 7.2 MB, ea
 - **Follow-up.** [Concurrent handoffs](bug-reassignments-use-disk-reserve.md) passed that check together.
 - **Rejected.** Refusing deliveries during a shortage, because revokes follow the mirrored writes in the same outboxes. A reservation
   by RPC, which would add a round trip to each write to a shared patient.
-- **Second attempt.** An independent tester (a model) showed that a step of four copies waited with 930 MiB free. A refused step now sends one copy at a time.
+- **Failed attempt.** An independent tester (a model) showed that a step of four copies waits with 930 MiB free. Sending one copy at a time after a refusal
+  ended that, but `reassignments_use_disk_reserve` then left only 254 MiB free in one of two runs, so it was undone. Single copies need a larger reserve.
 - **Tests.** `CopyAdmissionTest`, `cases/memory/shared_imports_use_revoke_reserve`.
 - **Cost.** Two small messages a second between any two nodes. A node may use only its share of a disk's space, so a write is refused
   earlier than necessary. The patient of a waiting handoff takes no writes or purges. Speed was not measured.

@@ -142,29 +142,15 @@ final class CopyAdmissionTest {
 
   @Test
   void handoffWaitsUntilItsNodesShareHasSpaceForTheLogAndTheRows() {
-    for (int index = 0; index < 4; index++) {
-      assertApplied("single", Operation.create("photo" + index, createPhoto(900_000)));
-    }
-    // All copies fit, but a third of the space has no copy with its log entries.
-    setSpareBytes(12_000_000, scenario.cluster.getNodes());
-
-    CompletableFuture<?> assignment =
-        scenario.administrator.assignPatient("single", List.of("north", "t0", "t1"));
-    scenario.scheduler.runFor(20_000);
-    assertThat(assignment).isNotDone();
-
-    setSpareBytes(23_000_000, scenario.cluster.getNodes());
-    scenario.awaitResult(assignment);
-  }
-
-  @Test
-  void handoffSendsOneCopyAtATimeIfItsShareHasNoSpaceForMore() {
     assertApplied("single", Operation.create("photo", createPhoto(900_000)));
     setSpareBytes(SPACE_FOR_ONE_WRITE, scenario.cluster.getNodes());
 
-    scenario.awaitResult(scenario.administrator.assignPatient("single", TEAMS));
+    CompletableFuture<?> assignment = scenario.administrator.assignPatient("single", TEAMS);
+    scenario.scheduler.runFor(20_000);
+    assertThat(assignment).isNotDone();
 
-    assertApplied("single", Operation.create("note"));
+    setSpareBytes(2 * SPACE_FOR_ONE_WRITE + 5_000_000, scenario.cluster.getNodes());
+    scenario.awaitResult(assignment);
   }
 
   @Test

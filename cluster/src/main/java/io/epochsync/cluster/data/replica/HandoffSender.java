@@ -222,17 +222,8 @@ public final class HandoffSender {
 
     private CompletableFuture<Void> sendExport(
         PatientCopy.Role role, List<ContentChunk> chunks, AdmissionQueue queue) {
-      return sendExport(role, chunks, queue, MAX_CONCURRENT_RECIPIENTS);
-    }
-
-    /** Sends one copy at a time if the disks lack the space for {@code maxRecipientCount}. */
-    private CompletableFuture<Void> sendExport(
-        PatientCopy.Role role,
-        List<ContentChunk> chunks,
-        AdmissionQueue queue,
-        int maxRecipientCount) {
       List<Handoff.Recipient> recipients =
-          listRecipients(role).stream().limit(maxRecipientCount).toList();
+          listRecipients(role).stream().limit(MAX_CONCURRENT_RECIPIENTS).toList();
       if (recipients.isEmpty() || chunks.isEmpty()) {
         return completedFuture(null);
       }
@@ -246,9 +237,6 @@ public final class HandoffSender {
                 recipients.size());
         lacksDiskSpace = false;
       } catch (ApiException refusal) {
-        if (recipients.size() > 1) {
-          return sendExport(role, chunks, queue, 1);
-        }
         lacksDiskSpace = true;
         return failedFuture(refusal);
       }
