@@ -44,6 +44,21 @@ later. No message can overtake the packet for certain. A proxy that acknowledges
 acknowledge. A holder whose clocks run slowly enough, or stand still, observes the same as in a run without that wait, where it sends
 the page. Any wait therefore assumes a bound on clock rates. Without one, a dead node would block every revoke.
 
+## A failed attempt for frozen containers
+
+A prototype gave the watchdog a POSIX timer with `SIGKILL`, which each scan set to 50 ms after the earliest lease end of its sockets. Its death killed the node too,
+through a pipe with `F_SETOWN`, `F_SETSIG` and `O_ASYNC`. The timer therefore fired only if the watchdog did not run either. It was not kept:
+
+| Trial | Result |
+| --- | --- |
+| `frozen_container_completes_page` | It still fails. The freeze follows the write within one scan, before the timer is set. |
+| The same, with the freeze 50 ms later | The page is not delivered, and the node is dead. |
+| A JVM with such a timer as process 1 of its PID namespace, as `deploy/Dockerfile` runs the node | It survives. The kernel drops a `SIGKILL` that comes from inside the namespace. |
+| The time from the timer to the reset of a stopped JVM's connection, with heaps of 1, 4 and 12 GiB, three runs each | 33 to 34, 54 to 64 and 102 to 122 ms with huge pages. 207 to 219, 580 to 705 and 1,999 to 2,109 ms without. A revoke waits only 225 ms beyond the lease. |
+
+The wrong guess was that a kill is immediate: the kernel frees the memory before it closes the sockets. To close the first gap, each page would wait for a scan of the watchdog,
+and the image would need an init process. The last gap would stay on hosts without huge pages. Every stall of a whole host through a lease's end would then kill its serving nodes at once.
+
 ## Not built
 
 Clients could refuse what the server cannot stop. Each page would carry the end of its lease, counted from the request, and a client would
