@@ -132,18 +132,27 @@ export class SyncClient {
    * that this device has lost is queued too, and the server holds it for review.
    */
   write(edit: Edit): Promise<string> {
-    return this.queueEdit(edit, () => undefined);
+    return this.queueEdit(edit, this.createWipeCheck());
   }
 
-  /** @param checkState runs first in the transaction, and throws to refuse `edit` */
-  private async queueEdit(edit: Edit, checkState: (state: LocalState) => void): Promise<string> {
-    const validEdit = validateEdit(edit);
+  /** Returns a function that throws once the store was wiped. Its next owner must not push an earlier edit. */
+  private createWipeCheck(): () => void {
+    const { context } = this;
     const { ownerChangeCount } = this.database;
-    const { hasOwner, key } = await this.runAsOwner('transact', async (state) => {
+    return () => {
       if (ownerChangeCount !== this.database.ownerChangeCount) {
         throw createAbortError('another page has wiped the store');
       }
-      checkState(state);
+      if (context !== this.context) {
+        throw createAbortError('the store was wiped');
+      }
+    };
+  }
+
+  private async queueEdit(edit: Edit, checkNotWiped: () => void): Promise<string> {
+    const validEdit = validateEdit(edit);
+    const { hasOwner, key } = await this.runAsOwner('transact', async (state) => {
+      checkNotWiped();
       return { key: await state.enqueue(validEdit), hasOwner: state.device.owner !== undefined };
     });
     this.followingSession?.notifyWrite();
@@ -204,21 +213,13 @@ export class SyncClient {
 
   /** Withdraws the held write `key`, and only then queues `edit`, whose key it returns. */
   async replaceWrite(key: string, edit: Edit, options: CallOptions = {}): Promise<string> {
-    const { context } = this;
     const { patient } = validateEdit(edit);
-    const { resumeCount } = this.database;
+    const checkNotWiped = this.createWipeCheck();
+    await this.runAsOwner('read', checkNotWiped);
     await this.sendWithdrawal(patient, key, options);
-    if (this.context !== context) {
-      // The store's next owner must not push the edit.
-      throw createAbortError('the store was wiped');
-    }
-    const newKey = await this.queueEdit(edit, ({ queue }) => {
-      // Another page may have had the store. Its wipe would have deleted the held write.
-      if (resumeCount !== this.database.resumeCount && !queue.get(key)) {
-        throw createAbortError('the store was wiped');
-      }
-    });
-    await this.dismissWrite(key);
+    const newKey = await this.queueEdit(edit, checkNotWiped);
+    // After an exception, the caller would save `edit` a second time.
+    await this.dismissWrite(key).catch((error: unknown) => this.listeners.emit('error', error));
     return newKey;
   }
 
@@ -237,6 +238,7 @@ export class SyncClient {
     if (typeof force !== 'boolean') {
       throw new TypeError(`force is ${String(force)}, expected true or false`);
     }
+    const { foreignWriteCount } = this.database;
     await this.database.checkCanWipe(force);
     this.wipeCount++;
     const reason = createAbortError(WIPE_MESSAGE);
@@ -246,7 +248,7 @@ export class SyncClient {
       await this.stopFollowing();
       this.context.tokens.close();
       this.context = new SyncContext(this.config, this.database, this.listeners);
-      await this.database.wipe(force);
+      await this.database.wipe(force, foreignWriteCount);
     });
   }
 

@@ -2,7 +2,7 @@
 import assert from 'node:assert/strict';
 import { it } from 'node:test';
 import { openSqliteStore } from '@epochsync/client/sqlite';
-import { waitUntil } from './support/cluster.js';
+import { createEdit, waitUntil } from './support/cluster.js';
 import {
   createPageResponse,
   createUnsignedToken,
@@ -203,8 +203,8 @@ it('hides all patients if the store fails during a wipe', async (context) => {
 });
 
 /** Returns a store, and a function in which another client wipes it while it is suspended. */
-async function openSharedStore(context) {
-  const store = await openSqliteStore(':memory:');
+async function openSharedStore(context, path = ':memory:') {
+  const store = await openSqliteStore(path);
   const wipeInOtherClient = async () => {
     await (await openClient(context, {}, { store })).wipe({ force: true });
     store.isSuspended = () => true;
@@ -267,3 +267,109 @@ it('queues no replacement after another page has wiped the store', async (contex
 
   assert.deepEqual(await client.listWrites(), []);
 });
+
+const DISCARDED_RESULTS = { results: [{ status: 'rejected', reason: 'discarded' }] };
+
+it('queues a replacement after a return to a store that lacks the held write', async (context) => {
+  const { store } = await openSharedStore(context);
+  const withdraw = () => {
+    store.isSuspended = () => true;
+    return Response.json(DISCARDED_RESULTS);
+  };
+  const client = await openClient(context, { withdraw }, { store });
+  await client.sync();
+
+  const newKey = await client.replaceWrite('key', createEdit(PATIENT, 'visit', {}));
+
+  assert.deepEqual(
+    (await client.listWrites()).map(({ key }) => key),
+    [newKey],
+  );
+});
+
+it('withdraws nothing for a replacement after another page has wiped the store', async (context) => {
+  const { store, wipeInOtherClient } = await openSharedStore(context);
+  const withdraw = context.mock.fn(() => Response.json(DISCARDED_RESULTS));
+  const client = await openClient(context, { withdraw }, { store });
+  await client.sync();
+  await wipeInOtherClient();
+
+  await assert.rejects(client.replaceWrite('key', createEdit(PATIENT, 'visit', {})), {
+    name: 'AbortError',
+  });
+
+  assert.equal(withdraw.mock.callCount(), 0);
+});
+
+it('returns the key of a queued replacement if the store then fails', async (context) => {
+  const store = await openSqliteStore(':memory:');
+  const withdraw = () => Response.json(DISCARDED_RESULTS);
+  const client = await openClient(context, { withdraw }, { store });
+  await client.sync();
+  client.addListener('change', () => (store.commit = failCall));
+
+  const newKey = await client.replaceWrite('key', createEdit(PATIENT, 'visit', {}));
+
+  assert.deepEqual(
+    (await client.listWrites()).map(({ key }) => key),
+    [newKey],
+  );
+});
+
+for (const hasOtherWrite of [true, false]) {
+  it(`${hasOtherWrite ? "keeps another page's write in" : 'completes'} a forced wipe that was pending in a cached page`, async (context) => {
+    const { store } = await openSharedStore(context);
+    const client = await openClient(context, {}, { store });
+    await client.sync();
+    const commit = store.commit.bind(store);
+    store.commit = async (batch) => {
+      store.commit = commit;
+      await commit(batch);
+      // The page is cached before it handles the commit's event.
+      const otherClient = await openClient(context, {}, { store });
+      if (hasOtherWrite) {
+        await otherClient.write(createEdit(PATIENT, 'other', {}));
+      }
+      store.isSuspended = () => true;
+    };
+
+    const [, wipe] = await Promise.allSettled([
+      client.write(createEdit(PATIENT, 'own', {})),
+      client.wipe({ force: true }),
+    ]);
+
+    const records = (await client.listWrites()).map(({ operations }) => operations[0].record);
+    assert.deepEqual(
+      [wipe.reason?.name, records],
+      hasOtherWrite ? ['UnsentWritesError', ['own', 'other']] : [undefined, []],
+    );
+  });
+}
+
+for (const [description, runCall] of [
+  ['wipe', (client) => client.wipe({ force: true })],
+  ['removal', (client) => client.sync()],
+]) {
+  it(`hides a patient after a return if the suspension has aborted its ${description}`, async (context) => {
+    const { store } = await openSharedStore(context, createPath());
+    const handlers = {};
+    const client = await openClient(context, handlers, { store });
+    await client.sync();
+    const { commit, resume } = store;
+    const { write } = store.removalMarker;
+    const suspendStore = () => {
+      Object.assign(store, { isSuspended: () => true, resume: failCall });
+      store.removalMarker.write = failCall;
+      return failCall();
+    };
+    store.commit = (batch) => (batch.isEmpty() ? Promise.resolve() : suspendStore());
+    handlers.pull = () =>
+      createPageResponse(encodePage({ cursor: 'removed', removedPatients: [PATIENT] }));
+    await assert.rejects(runCall(client), { name: 'StoreError' });
+
+    Object.assign(store, { commit, resume });
+    store.removalMarker.write = write;
+
+    assert.equal(await client.getPatient(PATIENT), undefined);
+  });
+}

@@ -29,6 +29,8 @@ export class LocalDatabase {
   resumeCount = 0;
   /** Increases when a return finds that the store has lost its owner. No earlier edit may enter it. */
   ownerChangeCount = 0;
+  /** Increases when a return finds that another client has queued a write. No earlier wipe may erase it. */
+  foreignWriteCount = 0;
   private readonly mutex = new Semaphore(1);
   private readonly store: GuardedStore;
   private readonly removalMarker: GuardedMarker;
@@ -44,6 +46,8 @@ export class LocalDatabase {
   private outdatedPatients: string[] | undefined;
   /** The same for the user who owned that state. */
   private outdatedUser: string | undefined;
+  /** The same for the timestamp of its newest key. */
+  private outdatedKeyMillis: number | undefined;
   private isClosed = false;
 
   constructor(
@@ -136,11 +140,18 @@ export class LocalDatabase {
     return this.read((state) => state.checkCanWipe(force, this.lastSyncSuccessMillis));
   }
 
-  /** Erases the store, unless `checkCanWipe` throws. If the store fails, it hides the teams. */
-  wipe(force: boolean): Promise<void> {
+  /**
+   * Erases the store, unless `checkCanWipe` throws. If the store fails, it hides the teams.
+   *
+   * @param foreignWriteCount its value at the application's call; `force` is ignored after a change
+   */
+  wipe(force: boolean, foreignWriteCount = this.foreignWriteCount): Promise<void> {
     return this.runExclusive(async () => {
       await this.runTransaction((state) => {
-        state.checkCanWipe(force, this.lastSyncSuccessMillis);
+        state.checkCanWipe(
+          force && foreignWriteCount === this.foreignWriteCount,
+          this.lastSyncSuccessMillis,
+        );
         state.eraseAll(this.metadata);
       }).catch(async (error: unknown) => {
         if (error instanceof StoreError) {
@@ -218,6 +229,7 @@ export class LocalDatabase {
   private async resumeStore(): Promise<void> {
     const patients = (this.outdatedPatients ??= listShownPatients(this.state));
     this.outdatedUser ??= this.getOwningUser();
+    this.outdatedKeyMillis ??= this.getLastKeyMillis();
     this.state = undefined;
     this.resumeCount++;
     this.metadata = new Map();
@@ -230,8 +242,12 @@ export class LocalDatabase {
     if (this.outdatedUser !== undefined && this.outdatedUser !== this.getOwningUser()) {
       this.ownerChangeCount++;
     }
+    if (this.outdatedKeyMillis !== this.getLastKeyMillis()) {
+      this.foreignWriteCount++;
+    }
     this.outdatedPatients = undefined;
     this.outdatedUser = undefined;
+    this.outdatedKeyMillis = undefined;
     this.listeners.emit('change', {
       patients: [...new Set([...patients, ...listShownPatients(this.state)])],
     });
@@ -240,6 +256,10 @@ export class LocalDatabase {
 
   private getOwningUser(): string | undefined {
     return this.state?.device.owner?.user;
+  }
+
+  private getLastKeyMillis(): number | undefined {
+    return this.state?.device.lastKeyMillis;
   }
 
   /** Stores that a team is hidden, so that setting the clock back does not show it again. */

@@ -5,6 +5,8 @@ import type { Marker } from './store.js';
 /** Gives each call of a store's marker a timeout. A marker that fails counts as set. */
 export class GuardedMarker {
   private isClear = false;
+  /** Whether `set` has failed, as it does while the store is suspended, and no `clear` has followed. */
+  private isSetOnlyInMemory = false;
 
   constructor(
     private readonly name: string,
@@ -21,17 +23,18 @@ export class GuardedMarker {
       if (isSet === undefined) {
         await marker.write(false);
       }
-      this.isClear = !isSet;
+      this.isClear = !isSet && !this.isSetOnlyInMemory;
     });
     return !this.isClear;
   }
 
   async set(): Promise<void> {
     this.isClear = false;
-    await this.runCall((marker) => marker.write(true));
+    this.isSetOnlyInMemory = !(await this.runCall((marker) => marker.write(true)));
   }
 
   async clear(): Promise<void> {
+    this.isSetOnlyInMemory = false;
     this.isClear ||= await this.runCall((marker) => marker.write(false));
   }
 

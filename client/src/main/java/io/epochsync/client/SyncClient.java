@@ -252,7 +252,12 @@ public final class SyncClient implements AutoCloseable {
       throw new SyncException("the store was wiped", null);
     }
     String newKey = write(edit);
-    dismissWrite(key);
+    try {
+      dismissWrite(key);
+    } catch (StorageException e) {
+      // After an exception, the caller would save the edit a second time.
+      context.reportStorageFailure(e);
+    }
     return newKey;
   }
 

@@ -10,6 +10,9 @@ final class LimitedDisk {
   /** A transaction with more calls that put or delete something fails at its commit. */
   int maxRowChanges = Integer.MAX_VALUE;
 
+  /** The method of the storage whose calls fail, or null. */
+  String failingMethodName;
+
   boolean failsErasure;
   private int rowChangeCount;
 
@@ -25,7 +28,9 @@ final class LimitedDisk {
   }
 
   private void checkCall(String methodName) {
-    if (methodName.equals("begin")) {
+    if (methodName.equals(failingMethodName)) {
+      throw new StorageException("disk is full", new IOException());
+    } else if (methodName.equals("begin")) {
       rowChangeCount = 0;
     } else if (methodName.startsWith("put") || methodName.startsWith("delete")) {
       rowChangeCount++;

@@ -53,6 +53,27 @@ final class SyncClientTest extends ScriptedClientTest {
   }
 
   @Test
+  void replacementSucceedsIfOnlyTheDismissalFails() {
+    String heldKey = writePulse(72);
+    startFollowing();
+    transport.getOpen(PUSH).respond(200, "{'results':[{'status':'held','reason':'conflict'}]}");
+    client.stopFollowing();
+    CompletableFuture<String> replacement =
+        client.replaceWrite(heldKey, Edit.of("p1", createPulseUpdate(70)), Duration.ofMinutes(1));
+    disk.failingMethodName = "deleteWrite";
+
+    transport
+        .getOpen("/withdraw")
+        .respond(200, "{'results':[{'status':'rejected','reason':'discarded'}]}");
+    scheduler.advance(0);
+
+    assertThat(client.listWrites())
+        .extracting(write -> write.mutation().key())
+        .containsExactly(heldKey, replacement.getNow(null));
+    assertThat(problems).hasSize(1);
+  }
+
+  @Test
   void confirmsNothingWhileResyncKeepsHeldWrite() {
     writePulse(72);
     startFollowing();
