@@ -18,4 +18,4 @@ The server's answer in `forgotten-key-of-lost-patient` has the new member. Both 
 **Cost.** One optional member in the response, and the author in the request between nodes. No stored format changes. An older server never sends the member, so a
 new client replays a write whose key that server has forgotten, and it is held. Speed was not measured.
 
-**Not changed.** The 72 hours for which a client retains an applied write still run on its wall clock. A jump of over 72 hours ends them at the next pull that confirms the history.
+The 72 hours for which a client retains an applied write had [the same dependence](bug-clock-jump-ends-retention.md).

@@ -16,6 +16,7 @@ import type { PatientView } from './patient-views.js';
 import { RecentSaves } from './recent-saves.js';
 import { Replica } from './replica.js';
 import type { TeamReplica } from './replica.js';
+import { RetentionClock } from './retention-clock.js';
 import { addFormatVersion } from './store-format.js';
 import { isStoredOnServer, UploadQueue } from './upload-queue.js';
 import type { QueuedMutation } from './upload-queue.js';
@@ -42,6 +43,7 @@ export class LocalState {
   readonly device: DeviceRecord;
   readonly replayer: WriteReplayer;
   readonly clock: OfflineClock;
+  readonly retentionClock: RetentionClock;
   private savedClock: ClockRow;
   private readonly saves: RecentSaves;
 
@@ -50,7 +52,7 @@ export class LocalState {
   private readonly changedPatients = new Set<string>();
   private reportedVisibleTeams: ReadonlySet<string>;
 
-  /** @param previous the state that this one replaces, whose clock, saves and visible teams it keeps */
+  /** @param previous the state that this one replaces, whose clocks, saves and visible teams it keeps */
   constructor(
     store: Store,
     metadata: ReadonlyMap<string, string>,
@@ -67,6 +69,8 @@ export class LocalState {
         this.savedClock,
         Array.from(replica.teams.values(), ({ header }) => header.lastSyncMillis),
       );
+    this.retentionClock =
+      previous?.retentionClock ?? new RetentionClock(policy.getNowMillis, this.clock);
     const queue = (this.queue = new UploadQueue(batch, metadata));
     const keys = queue.listAll().map(({ key }) => key);
     const device = (this.device = new DeviceRecord(batch, metadata, keys));
@@ -84,7 +88,7 @@ export class LocalState {
       this.replayer,
       batch,
       changedPatients,
-      policy.getNowMillis,
+      this.retentionClock,
     );
     this.views = new PatientViews(replica, queue, this.writes, saves, device);
     this.reportedVisibleTeams = previous?.reportedVisibleTeams ?? this.getVisibleTeamIds();

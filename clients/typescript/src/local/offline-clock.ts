@@ -137,7 +137,7 @@ export class OfflineClock {
   }
 
   /** Returns the monotonic time plus the sleep that the uptime has shown. */
-  private getElapsedMillis(): number {
+  getElapsedMillis(): number {
     const startMillis = this.getMonotonicMillis();
     this.bootTime = this.policy.readBootTime?.();
     const monotonicMillis = this.getMonotonicMillis();

@@ -5,6 +5,7 @@ import type { Operation } from '../protocol/operations.js';
 import type { WriteBatch } from '../store/store.js';
 import type { RecentSaves } from './recent-saves.js';
 import type { Replica, TeamReplica } from './replica.js';
+import type { RetentionClock } from './retention-clock.js';
 import {
   createsUndeliveredPatient,
   isRefused,
@@ -21,7 +22,6 @@ export interface Answer<Result> {
   readonly result: Result;
 }
 
-const RETENTION_MILLIS = 72 * 3600 * 1000;
 const MAX_RETAINED_COUNT = 10_000;
 const PURGED_RESULT: MutationResult = { status: 'rejected', reason: 'purged' };
 
@@ -56,7 +56,7 @@ export class WriteTracker {
     private readonly replayer: WriteReplayer,
     private readonly batch: WriteBatch,
     private readonly changedPatients: Set<string>,
-    private readonly getNowMillis: () => number,
+    private readonly retentionClock: RetentionClock,
   ) {}
 
   /** Queues `mutation`, and returns it as it is stored. */
@@ -387,10 +387,12 @@ export class WriteTracker {
   expireRetained(team: string): void {
     let excessCount = this.queue.retainedCount - MAX_RETAINED_COUNT;
     for (const mutation of this.queue.iterateRetained()) {
-      if (excessCount-- <= 0 && !this.isExpired(mutation)) {
+      const isExcess = excessCount-- > 0;
+      if (!isExcess && this.retentionClock.isInFuture(mutation.retainedAtMillis ?? 0)) {
+        this.queue.put({ ...mutation, retainedAtMillis: this.retentionClock.getStartMillis() });
+      } else if (!isExcess && !this.isExpired(mutation)) {
         return;
-      }
-      if (this.replica.teams.get(team)?.copy.has(mutation.patient)) {
+      } else if (this.replica.teams.get(team)?.copy.has(mutation.patient)) {
         this.queue.remove(mutation);
       }
     }
@@ -413,7 +415,7 @@ export class WriteTracker {
   }
 
   private isExpired({ retainedAtMillis = 0 }: QueuedMutation): boolean {
-    return Math.abs(this.getNowMillis() - retainedAtMillis) > RETENTION_MILLIS;
+    return this.retentionClock.hasExpired(retainedAtMillis);
   }
 
   /** Removes a retained `mutation`, and erases the operations of any other. */
@@ -542,7 +544,7 @@ export class WriteTracker {
     if (mutation.operations.length > 0) {
       this.putMutation({
         ...mutation,
-        retainedAtMillis: this.getNowMillis(),
+        retainedAtMillis: this.retentionClock.getStartMillis(),
         isCreationObsolete: mutation.createPatient,
       });
       this.needsStatusCheck ||= this.replica.isPatientLost(mutation.patient);

@@ -34,8 +34,15 @@ export class SyncContext {
     this.topology = new Topology(config.baseUrls);
   }
 
-  /** Takes the history that a response names, before its body, or null after a request without one. */
-  async recordResponse(history: string | null): Promise<void> {
+  /**
+   * Takes the headers `Epochsync-History` and `Date` of a response, before its body. A response
+   * without `history` can be a proxy's.
+   */
+  async recordResponse(history: string | null, date: string | null): Promise<void> {
+    const serverMillis = Date.parse(date ?? '');
+    if (history !== null && !Number.isNaN(serverMillis)) {
+      await this.database.read((state) => state.retentionClock.recordServerTime(serverMillis));
+    }
     if (
       history !== null &&
       (await this.database.read(({ device }) => device.history !== history))

@@ -329,7 +329,10 @@ export class Transport {
       );
       this.context.hasStreamingFetch = hasBodyStream(response);
       reader = createBodyReader(response);
-      await this.context.recordResponse(response.headers.get(HISTORY_HEADER));
+      await this.context.recordResponse(
+        response.headers.get(HISTORY_HEADER),
+        response.headers.get('Date'),
+      );
       if (!response.ok) {
         throw parseProblem(url, response, await readText(readChunks()));
       }

@@ -10,6 +10,7 @@ import { encodeQuery } from '../../dist/sync/status-check.js';
 import { decodeBase64 } from './responses.js';
 import { decodePush } from './push-json.js';
 
+const START_MILLIS = Date.UTC(2027, 0, 1);
 const MAX_OFFLINE_DURATION_MILLIS = 7 * 24 * 3600 * 1000;
 
 export async function decodePages(base64, chunkLength = Infinity) {
@@ -67,7 +68,7 @@ function pairResults(mutations, results) {
 }
 
 class FixtureRunner {
-  nowMillis = Date.UTC(2027, 0, 1);
+  nowMillis = START_MILLIS;
   lastKeyMillis = 0;
   namesByKey = new Map();
   formsByName = new Map();
@@ -112,6 +113,10 @@ class FixtureRunner {
       yield* this.recordStatuses(step.status);
     } else if (step.history) {
       await this.database.transact(({ replayer }) => replayer.recordHistory(step.history));
+    } else if (step.serverTime) {
+      await this.database.read(({ retentionClock }) =>
+        retentionClock.recordServerTime(START_MILLIS + step.serverTime.offsetMillis),
+      );
     } else if (step.tokenMissing) {
       await this.database.transact(({ writes }) =>
         writes.eraseTextWithoutToken(writes.listUnconfirmed()),

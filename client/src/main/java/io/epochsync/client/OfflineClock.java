@@ -91,7 +91,7 @@ final class OfflineClock {
   }
 
   /** Returns the monotonic time plus the sleep that the uptime has shown. */
-  private long getElapsedMillis() {
+  long getElapsedMillis() {
     long startMillis = scheduler.getMonotonicMillis();
     bootTime = scheduler.readBootTime();
     long monotonicMillis = scheduler.getMonotonicMillis();

@@ -253,6 +253,7 @@ abstract class RequestLoop {
     private @Nullable String retryAfter;
     private boolean isMalformed;
     private volatile @Nullable String history;
+    private @Nullable Long dateMillis;
     private volatile long lastActivityMillis = context.getMonotonicMillis();
 
     Exchange(String baseUrl, boolean acceptsPages, int bufferedBytes) {
@@ -273,6 +274,11 @@ abstract class RequestLoop {
     }
 
     @Override
+    public void onDate(long epochMillis) {
+      dateMillis = epochMillis;
+    }
+
+    @Override
     public void onHeaders(int newStatus, @Nullable String newRetryAfter) {
       status = newStatus;
       retryAfter = newRetryAfter;
@@ -281,6 +287,10 @@ abstract class RequestLoop {
         if (exchange == this) {
           if (newStatus == 200 && token != null) {
             tokenSource.isTokenRefused = false;
+          }
+          // A response without a history can be a proxy's.
+          if (history != null && dateMillis != null) {
+            context.retentionClock.recordServerTime(dateMillis);
           }
           observer.reportHistory(history);
         }

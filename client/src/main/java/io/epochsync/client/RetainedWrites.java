@@ -6,7 +6,6 @@ import io.epochsync.client.store.WriteTable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.TimeUnit;
 
 /**
  * Keeps the applied writes that a copy includes, so that a replay can supply them after a restore.
@@ -14,7 +13,6 @@ import java.util.concurrent.TimeUnit;
  * methods run inside a transaction.
  */
 record RetainedWrites(SyncContext context, PatientReader patientReader) {
-  private static final long RETENTION_MILLIS = TimeUnit.HOURS.toMillis(72);
   private static final int MAX_COUNT = 10_000;
 
   /** Retains the applied {@code write}, or deletes it if it could not be replayed. */
@@ -29,9 +27,7 @@ record RetainedWrites(SyncContext context, PatientReader patientReader) {
   }
 
   LocalWrite markRetained(LocalWrite write) {
-    return write.isRetained()
-        ? write
-        : write.withReplay(write.replay().markRetained(getNowMillis()));
+    return write.isRetained() ? write : startRetention(write);
   }
 
   /** Erases the purged data from the patient's writes. */
@@ -62,20 +58,24 @@ record RetainedWrites(SyncContext context, PatientReader patientReader) {
     WriteTable writes = context.store.getWrites();
     int excessCount = writes.getRetainedWrites().size() - MAX_COUNT;
     List<LocalWrite> expired = new ArrayList<>();
+    List<LocalWrite> restarted = new ArrayList<>();
     for (LocalWrite write : writes.getRetainedWrites()) {
-      if (excessCount-- <= 0 && !isExpired(write)) {
+      boolean isExcess = excessCount-- > 0;
+      if (!isExcess && context.retentionClock.isInFuture(write.replay().retainedAtMillis())) {
+        restarted.add(startRetention(write));
+      } else if (!isExcess && !isExpired(write)) {
         break;
-      }
-      if (context.store.getCopies(write.mutation().patient()).stream()
+      } else if (context.store.getCopies(write.mutation().patient()).stream()
           .anyMatch(copy -> copy.getTeam().equals(team))) {
         expired.add(write);
       }
     }
     expired.forEach(writes::deleteWrite);
+    restarted.forEach(writes::putWrite);
   }
 
   boolean isExpired(LocalWrite write) {
-    return Math.abs(getNowMillis() - write.replay().retainedAtMillis()) > RETENTION_MILLIS;
+    return context.retentionClock.hasExpired(write.replay().retainedAtMillis());
   }
 
   /**
@@ -98,7 +98,7 @@ record RetainedWrites(SyncContext context, PatientReader patientReader) {
     return reopened;
   }
 
-  private long getNowMillis() {
-    return context.runtime.scheduler().getWallClockMillis();
+  private LocalWrite startRetention(LocalWrite write) {
+    return write.withReplay(write.replay().markRetained(context.retentionClock.getStartMillis()));
   }
 }

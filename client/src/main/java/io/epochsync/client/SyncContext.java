@@ -27,6 +27,7 @@ final class SyncContext {
   final LocalStore store;
   final UnsavedRemovals unsavedRemovals;
   final OfflineClock offlineClock;
+  final RetentionClock retentionClock;
   final Ownership ownership = new Ownership(this);
   final NodeHealth nodeHealth;
   final WatchSender watchSender;
@@ -59,6 +60,7 @@ final class SyncContext {
     this.unsavedRemovals = new UnsavedRemovals(storage, store);
     this.offlineClock =
         new OfflineClock(runtime.scheduler(), store, config.maxOfflineDuration().toMillis());
+    this.retentionClock = new RetentionClock(runtime.scheduler(), offlineClock);
     this.nodeHealth = new NodeHealth(runtime.scheduler()::getMonotonicMillis);
     this.watchSender = new WatchSender(runtime.transport(), runtime.scheduler());
     this.peerWatcher = new PeerWatcher(watchSender);

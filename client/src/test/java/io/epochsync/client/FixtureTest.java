@@ -59,6 +59,7 @@ final class FixtureTest {
           PageOutcome.Gap.class);
 
   private final ManualScheduler scheduler = new ManualScheduler();
+  private final long startMillis = scheduler.getWallClockMillis();
   private final Map<String, String> namesByKey = new HashMap<>();
   private final Map<String, ViewVersion> formsByName = new HashMap<>();
   private OfflineClient client;
@@ -145,6 +146,9 @@ final class FixtureTest {
       case "write" -> enqueueWrite(argument);
       case "push" -> pushWrites(argument);
       case "history" -> client.queue.history.recordResponse(argument.asText());
+      case "serverTime" ->
+          client.context.retentionClock.recordServerTime(
+              startMillis + argument.get("offsetMillis").asLong());
       case "status" -> checkStatuses(argument);
       case "tokenMissing" ->
           client.queue.eraseTextWithoutToken(client.queue.listUnconfirmedWrites());

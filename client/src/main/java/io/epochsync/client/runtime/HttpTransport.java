@@ -155,6 +155,10 @@ public final class HttpTransport implements Transport {
         if (history != null) {
           handler.onHistory(history);
         }
+        Date date = response.headers().getDate("Date");
+        if (date != null) {
+          handler.onDate(date.toInstant().toEpochMilli());
+        }
         handler.onHeaders(response.code(), readRetryAfter(response));
         InputStream body = Objects.requireNonNull(response.body()).byteStream();
         byte[] buffer = new byte[READ_BUFFER_BYTES];

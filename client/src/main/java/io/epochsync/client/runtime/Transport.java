@@ -53,6 +53,9 @@ public interface Transport extends AutoCloseable {
     /** Precedes {@link #onHeaders} if the response has the header {@code Epochsync-History}. */
     default void onHistory(String history) {}
 
+    /** Precedes {@link #onHeaders} if the response has the header {@code Date}. */
+    default void onDate(long epochMillis) {}
+
     void onHeaders(int status, @Nullable String retryAfter);
 
     /** Consumes all of {@code data}, which the transport can reuse afterwards. */
