@@ -62,7 +62,7 @@ the list of 0.3.0's promises, and the text in quotation marks is from that list 
 - **J46, a delayed call undoes a revoke.** Impossible without a key, an expiry or a version: a delayed grant has the same bytes as a new one. The early removal of keys above 50,000 in a partition, 5,000 results of a target or 256 cluster calls is Open: [bug-unexpired-key-dropped.md](bug-unexpired-key-dropped.md), with the expected failure `AdminCallTest.repeatIsNotYetRecognizedAboveTheLimitOfItsTarget`.
 - **J47, a chosen device claim.** Outside the promises. A7 accepts what the identity provider signs, so a claim that the user chooses has the same bytes as a true one. `user suspend` ends that user's access on every device.
 - **J48, any certificate of the authority is a node.** Outside the promises. A9 is "Peers need a certificate of the cluster's authority and the same cluster ID", and docs/guarantees.md excludes "a malicious node".
-- **J49, reviewers' tokens and withdrawn keys.** Open for reviewers' tokens, which read a team's charts after the revoke of the membership (B8): [bug-review-token-outlives-revoke.md](bug-review-token-outlives-revoke.md), with the expected failure `review_token_outlives_revoke`. Withdrawn keys are outside the promises: A8 refuses a key "after the next fetch"; a fetch that never ended is [fixed](bug-jwks-slow-response.md).
+- **J49, reviewers' tokens and withdrawn keys.** Fixed for reviewers' tokens, which read a team's charts after the revoke of the membership (B8): [bug-review-token-outlives-revoke.md](bug-review-token-outlives-revoke.md). Withdrawn keys are outside the promises: A8 refuses a key "after the next fetch"; a fetch that never ended is [fixed](bug-jwks-slow-response.md).
 - **J50, data without a token, and unaudited reads.** Outside the promises. F7 is "With an expired token or none, a valid cursor obtains only removals", O15 keeps IDs out of the metrics, and E10 audits changes. No promise covers reads, signatures or encryption at rest.
 - **J51, quotas for each node.** Outside the promises. L6 and L7 name limits for each device, which docs/resources.md counts on each node. None covers a flood of connections.
 - **J52, Expo and operating system backups.** Outside the promises: "IDs, keys, `reference`, backups, exported data, disk copies, free blocks and memory outlive a purge" (the manual's limit of B9). Expo has no call that sets or reads a backup exclusion. The store requires `noBackupDirectory`, and refuses the document and cache directories.

@@ -193,7 +193,8 @@ final class HeldListingTest {
   /** Returns the total, followed by the count of each team. */
   private CompletableFuture<String> describeCounts(
       SimulatedNode node, @Nullable List<String> reviewerTeams) {
-    var reviewer = reviewerTeams == null ? null : new HeldWriteService.Reviewer(reviewerTeams);
+    var reviewer =
+        reviewerTeams == null ? null : new HeldWriteService.Reviewer("reviewer", reviewerTeams);
     return scenario
         .cluster
         .callNode(node, process -> process.getHeldWriteService().countHeldWrites(reviewer))

@@ -117,7 +117,7 @@ final class ReviewFenceTest {
     var socket =
         new SimulatedSocket(
             checkers, node, checkers.createReadChecker("p1"), SimulatedSocket.Speed.FAST, receiver);
-    var reviewer = new HeldWriteService.Reviewer(List.of("north"));
+    var reviewer = new HeldWriteService.Reviewer("reviewer", List.of("north"));
     var loop = node.getMachine().getLoop();
     loop.setJobsSuspended(EventLoop.Priority.READ, true);
     loop.execute(

@@ -15,8 +15,11 @@ import org.jspecify.annotations.Nullable;
  * <p>{@code reviewer} is null for an administrator of all teams.
  */
 public interface HeldWriteService {
-  /** A caller who finds only the held writes of {@code teams}. */
-  record Reviewer(List<String> teams) {}
+  /**
+   * A caller who finds only the held writes of those {@code teams} of which {@code user} is not a
+   * former member.
+   */
+  record Reviewer(String user, List<String> teams) {}
 
   /**
    * A held or discarded mutation without its operations.
@@ -105,6 +108,9 @@ public interface HeldWriteService {
    */
   CompletableFuture<Listing<HeldSummary>> listHeldWrites(
       Filter filter, @Nullable Reviewer reviewer, @Nullable String after, int limit);
+
+  /** Returns the teams of {@code reviewer} whose held writes it finds now. */
+  CompletableFuture<List<String>> listPermittedTeams(Reviewer reviewer);
 
   CompletableFuture<QueueSummary> countHeldWrites(@Nullable Reviewer reviewer);
 

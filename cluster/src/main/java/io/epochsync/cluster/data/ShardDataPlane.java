@@ -10,6 +10,7 @@ import io.epochsync.cluster.api.AdminService;
 import io.epochsync.cluster.api.ExportService;
 import io.epochsync.cluster.api.GatedResponse;
 import io.epochsync.cluster.api.HeldWriteService;
+import io.epochsync.cluster.api.HeldWriteService.Reviewer;
 import io.epochsync.cluster.api.ReportService;
 import io.epochsync.cluster.api.ResponseChannel;
 import io.epochsync.cluster.api.SyncService;
@@ -38,6 +39,7 @@ import io.epochsync.cluster.data.fence.FenceTracker;
 import io.epochsync.cluster.data.fence.GateRequest;
 import io.epochsync.cluster.data.fence.LeaseGrantor;
 import io.epochsync.cluster.data.fence.PageMemory;
+import io.epochsync.cluster.data.fence.ReviewerFence;
 import io.epochsync.cluster.data.fence.SuspensionFence;
 import io.epochsync.cluster.data.fence.SuspensionPoll;
 import io.epochsync.cluster.data.maintenance.CacheWarmer;
@@ -87,6 +89,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Assembles the data plane of one shard. Create it on the shard's loop. */
 final class ShardDataPlane implements DataPlane {
@@ -118,6 +121,7 @@ final class ShardDataPlane implements DataPlane {
           RestoreQueries.FIND_RESTORED_VERSIONS,
           HeldWriteCounts.COUNT,
           HeldWrites.READ_ACCESS,
+          ReviewerFence.READ_REVIEWER,
           AwaitingWrites.LIST,
           LateNoteCheck.CHECK,
           LateNoteCheck.READ_SETTING,
@@ -458,6 +462,7 @@ final class ShardDataPlane implements DataPlane {
 
   private PatientRead createPatientRead(
       String patient,
+      @Nullable Reviewer reviewer,
       ResponseChannel channel,
       BiFunction<Assignment, PatientImage, GatedResponse> extractor) {
     return new PatientRead(
@@ -470,6 +475,7 @@ final class ShardDataPlane implements DataPlane {
         pageMemory,
         this::getOwnerReads,
         patient,
+        reviewer,
         channel,
         extractor);
   }

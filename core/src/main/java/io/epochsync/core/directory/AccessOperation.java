@@ -70,4 +70,9 @@ public sealed interface AccessOperation {
 
   /** Sends the suspension of a user, if there is one, to all partitions. */
   record ResendSuspension() implements AccessOperation {}
+
+  /**
+   * Makes each later revoke of a user's membership fence that user's reads in {@code partition}.
+   */
+  record AddReviewPartition(int partition) implements AccessOperation {}
 }

@@ -80,6 +80,10 @@ final class AccessRules {
           isRepeat ? leaveUserUnchanged() : setSuspension(entry, isSuspended);
       case AccessOperation.ResendSuspension _ ->
           entry.suspendedTeams == null ? leaveUserUnchanged() : setSuspension(entry, true);
+      case AccessOperation.AddReviewPartition(int partition) -> {
+        entry.reviewPartitions = Lists.union(entry.reviewPartitions, List.of(partition));
+        yield leaveUserUnchanged();
+      }
       case AccessOperation.RecordStatus(AccessOutcome.Status status) ->
           Progress.finish(AccessOutcome.of(status, 0));
       case AccessOperation.ReleaseLegalHold(long placedAtMillis) ->
@@ -325,10 +329,23 @@ final class AccessRules {
     List<TeamRef> newTeams =
         membership.isMember() ? Lists.append(teams, team) : Lists.subtract(teams, List.of(team));
     if (entry.suspendedTeams == null) {
-      return setUserTeams(entry, newTeams);
+      Progress progress = setUserTeams(entry, newTeams);
+      return membership.isMember() ? progress : fenceReviews(entry, progress);
     }
     entry.suspendedTeams = newTeams;
     return Progress.finish(AccessOutcome.of(AccessOutcome.Status.CHANGED, 0));
+  }
+
+  /** Returns the progress of {@code revoke} that also ends the user's reviews in transit. */
+  private Progress fenceReviews(DirectoryEntry entry, Progress revoke) {
+    for (int partition : entry.reviewPartitions) {
+      sender.sendMessage(partition, new Message.FenceReviews(entry.target.id()));
+    }
+    return new Progress(
+        revoke.outcome(),
+        revoke.awaitedReports() + entry.reviewPartitions.size(),
+        null,
+        Lists.union(revoke.fencePartitions(), entry.reviewPartitions));
   }
 
   /** Also a suspension that changes nothing is sent, because a restore does not send them. */

@@ -78,6 +78,12 @@ public final class Directory {
   /** A user's entry. {@code suspendedTeams} is null unless the user is suspended. */
   public record UserListing(String user, UserEntry entry, @Nullable List<TeamRef> suspendedTeams) {}
 
+  /**
+   * The teams for which a user's review scopes have no effect, and the partitions that a revoke
+   * fences.
+   */
+  public record ReviewerEntry(List<String> formerTeams, List<Integer> reviewPartitions) {}
+
   /** A request that only awaits the fences of {@code partitions}. */
   public record PendingFence(Target target, long requestId, List<Integer> partitions) {}
 
@@ -148,6 +154,14 @@ public final class Directory {
   public UserListing getUser(String user) {
     DirectoryEntry entry = findEntry(Target.ofUser(user));
     return entry == null ? new UserListing(user, UserEntry.EMPTY, null) : entry.toUserListing();
+  }
+
+  public ReviewerEntry getReviewer(String user) {
+    DirectoryEntry entry = findEntry(Target.ofUser(user));
+    return entry == null
+        ? new ReviewerEntry(List.of(), List.of())
+        : new ReviewerEntry(
+            entry.user.formerTeams().stream().map(TeamRef::name).toList(), entry.reviewPartitions);
   }
 
   /**
@@ -365,8 +379,10 @@ public final class Directory {
     if (isRepeat && calls.findOperation(entry, request.id()) != null) {
       return Progress.finish(AccessOutcome.of(AccessOutcome.Status.RESULT_EXPIRED, 0));
     }
-    // A repeated creation changes nothing, so imports need no memory for it.
-    if (!isRepeat && !(request.operation() instanceof AccessOperation.CreatePatient)) {
+    // A repeat of these changes nothing, so imports and reviews need no memory for it.
+    if (!isRepeat
+        && !(request.operation() instanceof AccessOperation.CreatePatient
+            || request.operation() instanceof AccessOperation.AddReviewPartition)) {
       List<Long> ids = entry.recentRequestIds;
       entry.recentRequestIds =
           Lists.append(

@@ -46,6 +46,12 @@ final class DirectoryEntry extends PagedValue<DirectoryEntry.Row> {
   /** Whether a call created the patient while the cluster was closed after a restore. */
   boolean isCreatedWhileClosed;
 
+  /**
+   * The partitions that may send a review to the user. No transmission outlives a restore, so a
+   * backup omits them.
+   */
+  List<Integer> reviewPartitions = List.of();
+
   record Row(
       Target target,
       @Nullable PatientEntry patient,
@@ -60,7 +66,8 @@ final class DirectoryEntry extends PagedValue<DirectoryEntry.Row> {
       @Nullable LegalHold legalHold,
       @Nullable List<TeamRef> versionedTeams,
       @Nullable Long versionedHistoryId,
-      @Nullable Boolean isCreatedWhileClosed) {}
+      @Nullable Boolean isCreatedWhileClosed,
+      @Nullable List<Integer> reviewPartitions) {}
 
   DirectoryEntry(Target target) {
     this.target = target;
@@ -79,6 +86,7 @@ final class DirectoryEntry extends PagedValue<DirectoryEntry.Row> {
     versionedTeams = row.versionedTeams;
     versionedHistoryId = row.versionedHistoryId;
     isCreatedWhileClosed = Objects.requireNonNullElse(row.isCreatedWhileClosed, false);
+    reviewPartitions = Objects.requireNonNullElse(row.reviewPartitions, List.of());
     operations = row.operations == null ? List.of() : List.copyOf(row.operations);
     recentRequestIds = List.copyOf(row.recentRequestIds);
   }
@@ -127,7 +135,8 @@ final class DirectoryEntry extends PagedValue<DirectoryEntry.Row> {
         legalHold,
         versionedTeams,
         versionedHistoryId,
-        isCreatedWhileClosed ? Boolean.TRUE : null);
+        isCreatedWhileClosed ? Boolean.TRUE : null,
+        reviewPartitions.isEmpty() ? null : reviewPartitions);
   }
 
   @Override
@@ -140,7 +149,7 @@ final class DirectoryEntry extends PagedValue<DirectoryEntry.Row> {
             + (patient == null ? 0 : patient.formerTeams().size());
     return 180
         + target.id().length()
-        + 24L * recentRequestIds.size()
+        + 24L * (recentRequestIds.size() + reviewPartitions.size())
         + 100L * teamCount
         + (legalHold == null ? 0 : 400)
         + 120L * operations.size()

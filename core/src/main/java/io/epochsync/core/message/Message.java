@@ -84,4 +84,9 @@ public sealed interface Message {
 
   /** From the user directory to every partition. Only a suspension is reported. */
   record SetSuspension(String user, boolean isSuspended) implements Message {}
+
+  /**
+   * From the user directory, with a revoke, to each partition that has served the user a review.
+   */
+  record FenceReviews(String user) implements Message {}
 }

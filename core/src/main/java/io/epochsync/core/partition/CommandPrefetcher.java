@@ -140,6 +140,7 @@ record CommandPrefetcher(
           Message.AnnounceHeld _,
           Message.Grant _,
           Message.Revoke _,
+          Message.FenceReviews _,
           Message.RevokeSharedDevice _,
           Message.RevokeDevices _ -> {}
     }

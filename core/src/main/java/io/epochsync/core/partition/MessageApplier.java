@@ -82,6 +82,7 @@ final class MessageApplier {
       case Message.PurgeExport purge -> purgeExport(purge);
       case Message.RevokeSharedDevice(String device) -> revokeSharedDevice(device);
       case Message.SetSuspension suspension -> setSuspension(suspension);
+      case Message.FenceReviews(String user) -> fenceAdministrator(user);
       case Message.Grant grant ->
           updateTeam(
               grant.team(),
@@ -131,6 +132,7 @@ final class MessageApplier {
           case Message.RevokeDevices revoke -> revoke.user();
           case Message.RevokeSharedDevice revoke -> revoke.device();
           case Message.SetSuspension suspension when suspension.isSuspended() -> suspension.user();
+          case Message.FenceReviews fence -> fence.user();
           default -> null;
         };
     if (target != null) {
@@ -316,9 +318,13 @@ final class MessageApplier {
     String user = suspension.user();
     partition.getDirectory().getSuspendedUsers().setSuspended(user, suspension.isSuspended());
     if (suspension.isSuspended()) {
-      partition.listener.onUserSuspended(user);
-      sendToDirectory(user, new Message.Report(Target.ofUser(user)));
+      fenceAdministrator(user);
     }
+  }
+
+  private void fenceAdministrator(String user) {
+    partition.listener.onUserSuspended(user);
+    sendToDirectory(user, new Message.Report(Target.ofUser(user)));
   }
 
   private void purgeExport(Message.PurgeExport purge) {

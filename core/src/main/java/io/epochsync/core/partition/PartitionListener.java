@@ -17,7 +17,10 @@ public interface PartitionListener extends Directory.Listener {
   /** A user or a device has lost the team. */
   void onAccessRevoked(Team team);
 
-  /** No record data may leave this node for an administrator's token of {@code user}. */
+  /**
+   * No record data may leave this node for an administrator's or reviewer's token of {@code user}
+   * until it is authorized again.
+   */
   void onUserSuspended(String user);
 
   void onMessageQueued(Outbox outbox);

@@ -40,7 +40,7 @@ public final class ApiRoutes {
             new BackupRoutes(services).getRoutes(),
             new ReportRoutes(services).getRoutes(),
             new ClusterRoutes(services.cluster(), services.admin()).getRoutes(),
-            List.of(SessionRoute.createRoute(services.nodeUrls())),
+            List.of(SessionRoute.createRoute(services)),
             FileRoutes.createRoutes(),
             new PublicRoutes(services.readiness(), services.cluster(), registry).getRoutes())
         .flatMap(List::stream)

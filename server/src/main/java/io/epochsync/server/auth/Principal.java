@@ -16,7 +16,7 @@ public record Principal(
     Caller caller, Set<Permission> permissions, List<String> reviewTeams, long keySetVersion) {
   /** Returns null if {@code permission} covers all teams. */
   public @Nullable Reviewer findReviewer(Permission permission) {
-    return permissions.contains(permission) ? null : new Reviewer(reviewTeams);
+    return permissions.contains(permission) ? null : new Reviewer(caller.user(), reviewTeams);
   }
 
   public boolean isExpired() {

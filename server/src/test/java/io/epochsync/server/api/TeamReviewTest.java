@@ -104,6 +104,84 @@ class TeamReviewTest {
   }
 
   @Test
+  void formerMemberSeesAndDecidesNothingUntilTheNextGrant() throws Exception {
+    TestPatient patient = createConflict();
+    String user = patient.id + "-colleague";
+    String path = "/v1/admin/patients/" + patient.id + "/held/k";
+    node.callSuccessfully("GET " + path, "", node.createAdminToken(user, "review:" + patient.id));
+
+    patient.revokeMembership("colleague");
+
+    String token = node.createAdminToken(user, "review:" + patient.id);
+    for (String call :
+        List.of(
+            "GET /v1/admin/held?team=" + patient.id,
+            "GET /v1/admin/held?patient=" + patient.id,
+            "GET /v1/admin/held/teams",
+            "GET " + path,
+            "POST " + path + "/release",
+            "POST " + path + "/copy",
+            "POST " + path + "/discard")) {
+      var refusal = node.sendRequest(call, "", token);
+      assertThat(refusal.statusCode()).as(call).isEqualTo(403);
+      assertThat(refusal.body()).contains("the membership of user " + user + " is revoked");
+    }
+    String batch = "{'requests':[{'method':'POST','path':'" + path + "/discard'}]}";
+    assertThat(
+            node.callSuccessfully("POST /v1/admin/batch", batch, token)
+                .at("/responses/0/status")
+                .asInt())
+        .isEqualTo(403);
+    node.callAsAdmin("PUT /v1/admin/teams/" + patient.id + "/members/" + user, "");
+    assertThat(listKeys("team=" + patient.id, token)).containsExactly("k");
+    node.callSuccessfully("GET " + path, "", token);
+  }
+
+  @Test
+  void revokeEndsOnlyTheScopeOfItsTeam() throws Exception {
+    TestPatient lost = createConflict();
+    TestPatient kept = createConflict();
+    String token =
+        node.createAdminToken(lost.id + "-colleague", "review:" + lost.id + " review:" + kept.id);
+    String read = "GET /v1/admin/patients/%s/held/k";
+
+    lost.revokeMembership("colleague");
+
+    assertThat(node.sendRequest(read.formatted(lost.id), "", token).statusCode()).isEqualTo(404);
+    assertThat(node.sendRequest("GET /v1/admin/held?team=" + lost.id, "", token).statusCode())
+        .isEqualTo(403);
+    assertThat(listKeys("patient=" + lost.id, token)).isEmpty();
+    assertThat(
+            node.callSuccessfully("GET /v1/admin/held/teams", "", token).findValuesAsText("team"))
+        .containsExactly(kept.id);
+    assertThat(node.callSuccessfully("GET /v1/admin/session", "", token).get("reviewTeams"))
+        .map(JsonNode::asText)
+        .containsExactly(kept.id);
+    node.callSuccessfully(read.formatted(kept.id), "", token);
+  }
+
+  @Test
+  void repeatAfterARevokeGetsItsResultAndDecidesNothing() throws Exception {
+    TestPatient patient = createConflict();
+    patient.push("nurse", "other", "", "{'op':'update','record':'missing'}");
+    String token = node.createAdminToken(patient.id + "-colleague", "review:" + patient.id);
+    String prefix = "POST /v1/admin/patients/" + patient.id + "/held/";
+    Map<String, String> discardKey = Map.of("Idempotency-Key", "discard");
+    Map<String, String> releaseKey = Map.of("Idempotency-Key", "release");
+    assertThat(node.sendRequest(prefix + "other/discard", "", token, discardKey).statusCode())
+        .isEqualTo(200);
+    assertThat(node.sendRequest(prefix + "k/release", "", token, releaseKey).statusCode())
+        .isEqualTo(409);
+
+    patient.revokeMembership("colleague");
+
+    assertThat(node.sendRequest(prefix + "other/discard", "", token, discardKey).statusCode())
+        .isEqualTo(200);
+    assertThat(node.sendRequest(prefix + "k/release", "", token, releaseKey).statusCode())
+        .isEqualTo(404);
+  }
+
+  @Test
   void reviewFollowsThePatientAndStaysAfterADischarge() throws Exception {
     TestPatient patient = createConflict();
     TestPatient next = new TestPatient(node);

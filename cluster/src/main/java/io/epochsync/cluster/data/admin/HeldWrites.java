@@ -12,6 +12,7 @@ import io.epochsync.cluster.api.GatedResponse;
 import io.epochsync.cluster.api.HeldWriteService;
 import io.epochsync.cluster.api.ResponseChannel;
 import io.epochsync.cluster.control.state.HistoryRecord;
+import io.epochsync.cluster.data.fence.ReviewerFence;
 import io.epochsync.cluster.data.routing.AdminRouter;
 import io.epochsync.cluster.data.routing.Directories;
 import io.epochsync.cluster.data.routing.PartitionCall;
@@ -60,6 +61,7 @@ public final class HeldWrites implements HeldWriteService {
   private final AdminRouter adminRouter;
   private final Directories directories;
   private final CallKeys callKeys;
+  private final ReviewerFence reviewers;
   private final PatientRead.Factory patientReads;
 
   /**
@@ -86,18 +88,17 @@ public final class HeldWrites implements HeldWriteService {
     this.adminRouter = adminRouter;
     this.directories = directories;
     callKeys = new CallKeys(loop, hashes, adminRouter, directories);
+    reviewers = new ReviewerFence(router, directories);
     this.patientReads = patientReads;
   }
 
   @Override
   public CompletableFuture<AdminService.Listing<HeldSummary>> listHeldWrites(
       Filter filter, @Nullable Reviewer reviewer, @Nullable String after, int limit) {
-    List<String> reviewerTeams = findTeams(reviewer);
-    return ApiCalls.runOnLoop(
-        loop,
-        () ->
-            authorizeReviewer(reviewer)
-                .thenCompose(_ -> checkFilter(filter, reviewerTeams))
+    return runAsReviewer(
+        reviewer,
+        permitted ->
+            checkFilter(filter, requireTeams(permitted))
                 .thenCompose(
                     isVisible ->
                         isVisible
@@ -108,56 +109,50 @@ public final class HeldWrites implements HeldWriteService {
   }
 
   @Override
+  public CompletableFuture<List<String>> listPermittedTeams(Reviewer reviewer) {
+    return ApiCalls.runOnLoop(loop, () -> reviewers.listPermittedTeams(reviewer));
+  }
+
+  @Override
   public CompletableFuture<QueueSummary> countHeldWrites(@Nullable Reviewer reviewer) {
-    List<String> reviewerTeams = findTeams(reviewer);
-    return ApiCalls.runOnLoop(
-        loop,
-        () ->
-            authorizeReviewer(reviewer)
-                .thenCompose(
-                    _ ->
-                        new HeldWriteCounts(loop, router, directories).countWrites(reviewerTeams)));
+    return runAsReviewer(
+        reviewer,
+        permitted ->
+            new HeldWriteCounts(loop, router, directories).countWrites(requireTeams(permitted)));
   }
 
   @Override
   public void readHeldWrite(
       String patient, String key, @Nullable Reviewer reviewer, ResponseChannel channel) {
-    List<String> reviewerTeams = findTeams(reviewer);
     loop.execute(
         () ->
             Futures.onComplete(
                 loop,
-                requireAccess(patient, key, reviewer),
-                access ->
-                    patientReads
-                        .createRead(
-                            patient,
-                            channel,
-                            (assignment, image) -> {
-                              if (reviewerTeams != null) {
-                                requireSameAccess(patient, key, reviewerTeams, access, assignment);
-                              }
-                              return reviewWrite(image, patient, key, access.admissionTeam);
-                            })
-                        .start(),
+                runAsReviewer(
+                    reviewer,
+                    permitted ->
+                        requireAccess(patient, key, permitted)
+                            .thenApply(
+                                access ->
+                                    createReviewRead(patient, key, permitted, access, channel))),
+                PatientRead::start,
                 failure -> channel.fail(ApiCalls.toApiException(failure))));
   }
 
   @Override
   public CompletableFuture<ReleaseResult> releaseHeldWrites(
       AdminCall call, String patient, Release release, @Nullable Reviewer reviewer) {
-    List<String> reviewerTeams = findTeams(reviewer);
-    return ApiCalls.runOnLoop(
-        loop,
-        () ->
+    return runAsReviewer(
+        reviewer,
+        permitted ->
             (release.reviewedVersion() == null
                     ? CompletableFuture.allOf()
                     : ReviewHistory.requireConfirmation(view, router, release.history()))
                 .thenCompose(
-                    _ -> requireDecisionAccess(call, patient, release.keys().getFirst(), reviewer))
+                    _ -> requireDecisionAccess(call, patient, release.keys().getFirst(), permitted))
                 .thenCompose(
                     access ->
-                        commitRelease(call, patient, release, reviewerTeams)
+                        commitRelease(call, patient, release, findTeams(permitted))
                             .thenApply(outcomes -> toReleaseResult(patient, release, outcomes))
                             .thenCompose(
                                 result ->
@@ -171,13 +166,12 @@ public final class HeldWrites implements HeldWriteService {
   @Override
   public CompletableFuture<List<MutationResult>> discardHeldWrites(
       AdminCall call, String patient, List<String> keys, @Nullable Reviewer reviewer) {
-    List<String> reviewerTeams = findTeams(reviewer);
-    return ApiCalls.runOnLoop(
-        loop,
-        () ->
-            requireDecisionAccess(call, patient, keys.getFirst(), reviewer)
+    return runAsReviewer(
+        reviewer,
+        permitted ->
+            requireDecisionAccess(call, patient, keys.getFirst(), permitted)
                 .thenCompose(
-                    _ -> commitDiscard(call, patient, Action.DISCARD, keys, reviewerTeams)));
+                    _ -> commitDiscard(call, patient, Action.DISCARD, keys, findTeams(permitted))));
   }
 
   @Override
@@ -273,8 +267,50 @@ public final class HeldWrites implements HeldWriteService {
     return reviewer == null ? null : reviewer.teams();
   }
 
-  private CompletableFuture<Void> authorizeReviewer(@Nullable Reviewer reviewer) {
-    return reviewer == null ? CompletableFuture.allOf() : requireOpenCluster();
+  /** As {@link #findTeams}, but fails if revokes have left {@code reviewer} no team. */
+  private static @Nullable List<String> requireTeams(@Nullable Reviewer reviewer) {
+    if (reviewer != null && reviewer.teams().isEmpty()) {
+      throw new ApiException(
+          ErrorCode.FORBIDDEN,
+          "the membership of user "
+              + reviewer.user()
+              + " is revoked in each team that the token reviews");
+    }
+    return findTeams(reviewer);
+  }
+
+  /**
+   * Runs {@code call} on the loop, with only those teams of {@code reviewer} that are permitted
+   * now.
+   */
+  private <T> CompletableFuture<T> runAsReviewer(
+      @Nullable Reviewer reviewer, Function<@Nullable Reviewer, CompletableFuture<T>> call) {
+    return ApiCalls.runOnLoop(
+        loop,
+        () ->
+            reviewer == null
+                ? call.apply(null)
+                : requireOpenCluster()
+                    .thenCompose(_ -> reviewers.listPermittedTeams(reviewer))
+                    .thenCompose(teams -> call.apply(new Reviewer(reviewer.user(), teams))));
+  }
+
+  private PatientRead createReviewRead(
+      String patient,
+      String key,
+      @Nullable Reviewer reviewer,
+      Access access,
+      ResponseChannel channel) {
+    return patientReads.createRead(
+        patient,
+        reviewer,
+        channel,
+        (assignment, image) -> {
+          if (reviewer != null) {
+            requireSameAccess(patient, key, reviewer.teams(), access, assignment);
+          }
+          return reviewWrite(image, patient, key, access.admissionTeam);
+        });
   }
 
   /** After a restore, the teams of patients and users are outdated until the cluster is opened. */
@@ -302,7 +338,8 @@ public final class HeldWrites implements HeldWriteService {
     return CompletableFuture.failedFuture(
         new ApiException(
             ErrorCode.FORBIDDEN,
-            "team must be one that the token reviews: " + String.join(", ", reviewerTeams)));
+            "team must be one that the token reviews, and of which its user is not a former member: "
+                + String.join(", ", reviewerTeams)));
   }
 
   private CompletableFuture<Access> fetchAccess(String patient) {
@@ -313,11 +350,11 @@ public final class HeldWrites implements HeldWriteService {
   /** The refusal does not say whether a patient of another team exists. */
   private CompletableFuture<Access> requireAccess(
       String patient, String key, @Nullable Reviewer reviewer) {
-    return authorizeReviewer(reviewer)
-        .thenCompose(_ -> fetchAccess(patient))
+    List<String> teams = requireTeams(reviewer);
+    return fetchAccess(patient)
         .thenApply(
             access -> {
-              if (reviewer != null && Collections.disjoint(reviewer.teams(), access.teams)) {
+              if (teams != null && Collections.disjoint(teams, access.teams)) {
                 throw createNotFound(patient, key);
               }
               return access;
@@ -347,19 +384,16 @@ public final class HeldWrites implements HeldWriteService {
   }
 
   /**
-   * As {@link #requireAccess}, but the repeat of a call that has passed it passes again. After the
-   * patient has moved, its home then returns the results of the decided writes, and decides
-   * nothing.
+   * As {@link #requireAccess}, but the repeat of a call that has passed it passes again. After a
+   * move of the patient or a revoke, its home then returns the results of the decided writes, and
+   * decides nothing.
    */
   private CompletableFuture<Access> requireDecisionAccess(
       AdminCall call, String patient, String key, @Nullable Reviewer reviewer) {
     return reviewer == null || call.key() == null
         ? requireAccess(patient, key, reviewer)
-        : authorizeReviewer(reviewer)
-            .thenCompose(
-                _ ->
-                    callKeys.decideOnce(
-                        call, () -> requireAccess(patient, key, reviewer).thenApply(_ -> true)))
+        : callKeys
+            .decideOnce(call, () -> requireAccess(patient, key, reviewer).thenApply(_ -> true))
             .thenCompose(_ -> fetchAccess(patient));
   }
 

@@ -270,6 +270,7 @@ public final class NodeAdminService implements AdminService {
     patientReads
         .createRead(
             patient,
+            null,
             channel,
             (assignment, image) ->
                 new GatedResponse.Patient(

@@ -4,10 +4,12 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.epochsync.cluster.api.ApiCalls;
 import io.epochsync.cluster.api.GatedResponse;
+import io.epochsync.cluster.api.HeldWriteService.Reviewer;
 import io.epochsync.cluster.api.ResponseChannel;
 import io.epochsync.cluster.data.DataPlaneConfig;
 import io.epochsync.cluster.data.fence.GatedTransmission;
 import io.epochsync.cluster.data.fence.PageMemory;
+import io.epochsync.cluster.data.fence.ReviewerFence;
 import io.epochsync.cluster.data.fence.SuspensionFence;
 import io.epochsync.cluster.data.replica.PartitionReplica;
 import io.epochsync.cluster.data.routing.Directories;
@@ -30,7 +32,9 @@ import io.epochsync.protocol.Limits;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An administrator's read of record data, from a replica of the patient's home through its gate.
@@ -45,14 +49,19 @@ public final class PatientRead implements GatedTransmission.Sender {
   private final PageMemory pageMemory;
   private final IntFunction<PatientRead.Factory> ownerReads;
   private final String patient;
+  private final @Nullable Reviewer reviewer;
   private final ResponseChannel channel;
   private final BiFunction<Assignment, PatientImage, GatedResponse> extractor;
 
   /** Creates the reads of one shard. Any thread may call it. */
   public interface Factory {
-    /** {@code extractor} runs on a worker, and can throw {@link ApiException}. */
+    /**
+     * {@code extractor} runs on a worker, and can throw {@link ApiException}. The read fails if the
+     * user of {@code reviewer} loses one of its teams.
+     */
     PatientRead createRead(
         String patient,
+        @Nullable Reviewer reviewer,
         ResponseChannel channel,
         BiFunction<Assignment, PatientImage, GatedResponse> extractor);
   }
@@ -68,6 +77,7 @@ public final class PatientRead implements GatedTransmission.Sender {
       PageMemory pageMemory,
       IntFunction<PatientRead.Factory> ownerReads,
       String patient,
+      @Nullable Reviewer reviewer,
       ResponseChannel channel,
       BiFunction<Assignment, PatientImage, GatedResponse> extractor) {
     this.shard = shard;
@@ -79,6 +89,7 @@ public final class PatientRead implements GatedTransmission.Sender {
     this.pageMemory = pageMemory;
     this.ownerReads = ownerReads;
     this.patient = patient;
+    this.reviewer = reviewer;
     this.channel = channel;
     this.extractor = extractor;
   }
@@ -108,7 +119,7 @@ public final class PatientRead implements GatedTransmission.Sender {
         () ->
             ownerReads
                 .apply(home.partition())
-                .createRead(patient, channel, extractor)
+                .createRead(patient, reviewer, channel, extractor)
                 .readAt(home));
   }
 
@@ -116,6 +127,15 @@ public final class PatientRead implements GatedTransmission.Sender {
   private CompletableFuture<Optional<GatedResponse>> readAt(TeamRef home) {
     PartitionReplica replica = router.getReadableReplica(home.partition());
     Partition state = replica.getState();
+    return reviewer == null
+        ? readReplica(replica, state, home, () -> true)
+        : new ReviewerFence(router, directories)
+            .authorizeReview(replica, reviewer)
+            .thenCompose(isAuthorized -> readReplica(replica, state, home, isAuthorized));
+  }
+
+  private CompletableFuture<Optional<GatedResponse>> readReplica(
+      PartitionReplica replica, Partition state, TeamRef home, BooleanSupplier isAuthorized) {
     return replica
         .leases
         .acquire()
@@ -154,6 +174,7 @@ public final class PatientRead implements GatedTransmission.Sender {
                                           response ->
                                               replica.isServing(state)
                                                   && team.getReadEpoch() == readEpoch
+                                                  && isAuthorized.getAsBoolean()
                                                   && replica.gate.trySend(
                                                       response, scope, memory, channel, this)))
                               .whenComplete(

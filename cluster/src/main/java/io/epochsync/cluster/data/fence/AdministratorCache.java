@@ -29,6 +29,11 @@ final class AdministratorCache {
     return entry != null && entry.isAuthorized;
   }
 
+  /** Returns whether {@code entry} has been neither invalidated nor evicted. */
+  boolean containsEntry(String user, Entry entry) {
+    return entry.equals(entriesByUser.get(user));
+  }
+
   void invalidateUser(String user) {
     entriesByUser.remove(user);
   }
