@@ -87,3 +87,9 @@ so that clients kept half-open connections. That keeps unsynced writes.
 | J62, J72 | A history with a fault every 11 s, as in run 1, and none skipped: 4 kills, 4 pauses, and twice each a kill of all nodes and a wiped, rolled-back, full, corrupt-table and corrupt-log disk. The disk faults hit one of 3 nodes. | 0 violations with 15,607 applied writes. Both corrupt tables were found at run time, so the node exited as documented, and was restarted. A first run had no restart after those exits: `recovery` failed, because a purge waits for that node, and nothing else did. |
 | J65 | 8 new clusters, each with 12 concurrent calls of suspended users after a kill, as in the first `SuspensionIT` | 2 to 9 users got 503, never all. |
 | J44 | A benchmark with its import on three nodes under generational Shenandoah, at scale 0.02 | No crash, and 0 violations in 13.5 million changes. The crash was at full size. |
+
+## Cases that expected service after an undeclared restore
+
+Testers wrote `server-restore`, `restore-base-version`, `reissued-version-hides-lost-write` and `restore_after_cursor_key_rotation` before a cluster
+[closed itself](bug-undeclared-restore-serves-purged-data.md) after a restore, so they got 503. Their versions in `cases/` restore the disks as snapshots of block devices,
+make the new history's writes while the cluster is still open, and open it again after a lost cursor has closed it. Every original assertion remains.
