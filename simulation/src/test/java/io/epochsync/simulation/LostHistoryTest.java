@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochsync.cluster.api.AdminCall;
 import io.epochsync.cluster.api.AdminService;
+import io.epochsync.cluster.api.ClusterService;
+import io.epochsync.consensus.runtime.EventLoop.Priority;
 import io.epochsync.core.directory.Target;
 import io.epochsync.core.model.Author;
 import io.epochsync.simulation.cluster.ClusterShape;
 import io.epochsync.simulation.cluster.SimulatedNode;
+import io.epochsync.simulation.cluster.SimulatedSocket;
 import io.epochsync.simulation.workload.DirectReader;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -41,6 +44,37 @@ final class LostHistoryTest {
     nodes.forEach(SimulatedNode::killProcess);
     startNodes(scenario, nodes);
     assertThat(nodes).allMatch(node -> node.getProcess().isClosed());
+  }
+
+  @Test
+  void keepalivePageDoesNotMoveALostCursorIntoTheDeclaredHistory() {
+    Scenario scenario = new Scenario(1);
+    List<SimulatedNode> nodes = scenario.cluster.getNodes();
+    scenario.importPatient("p1", "north");
+    List<SimulatedNode.Backup> copies = nodes.stream().map(SimulatedNode::createBackup).toList();
+    scenario.awaitResult(scenario.pushRecord(scenario.leader, "p1", "visit"));
+    DirectReader reader = new DirectReader(scenario.cluster, Scenario.NURSE, "north");
+    scenario.pullEvents(reader, scenario.leader);
+    scenario.cluster.getCheckers().disableChecks();
+    nodes.forEach(node -> node.restoreBackup(copies.get(node.getId())));
+    startNodes(scenario, nodes);
+    ClusterService service = scenario.leader.getProcess().getClusterService();
+    scenario.awaitResult(service.declareRestore(AdminCall.of("operator"), "restore"));
+    scenario.awaitResult(service.openCluster(AdminCall.of("operator")));
+    scenario.scheduler.runFor(2_000);
+
+    for (Priority priority : List.of(Priority.READ, Priority.BULK_READ)) {
+      scenario.leader.getMachine().getLoop().setJobsSuspended(priority, true);
+    }
+    SimulatedSocket socket = scenario.startPull(reader, scenario.leader).socket();
+    scenario.scheduler.runUntil(
+        "a keepalive page arrives", 15_000, () -> socket.getDeliveredBytes() > 0);
+    scenario.scheduler.runFor(100);
+    socket.resetConnection();
+    assertThat(reader.takeEvents()).isEmpty();
+
+    assertThat(scenario.pullEvents(reader, scenario.otherNode)).contains("resync HISTORY_CHANGED");
+    assertThat(nodes).noneMatch(node -> node.getProcess().isClosed());
   }
 
   /** Of four nodes, some partitions have both wiped ones, and the others only one. */

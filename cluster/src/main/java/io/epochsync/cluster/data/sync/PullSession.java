@@ -75,6 +75,8 @@ final class PullSession implements GatedTransmission.Sender {
   /** The session ends when a restore replaces it. */
   private final HistoryRecord history;
 
+  private final StartPosition requestPosition;
+
   private final boolean isFollowing;
   private final Runnable waiter = this::advance;
   private StartPosition position;
@@ -129,6 +131,7 @@ final class PullSession implements GatedTransmission.Sender {
     this.replica = replica;
     this.pull = pull;
     this.position = position;
+    requestPosition = position;
     state = replica.getState();
     reader = new Author(pull.caller().user(), pull.caller().device());
     authenticatedDevice =
@@ -333,7 +336,11 @@ final class PullSession implements GatedTransmission.Sender {
     PagePlan removals =
         isQueued ? state.store.findLoaded(() -> planner.planRemovals(team, position)) : null;
     if (removals == null) {
-      return endPage(List.of(), ((StartPosition.At) position).cursor(), true);
+      Cursor cursor = ((StartPosition.At) position).cursor();
+      // With the current history's ID, a lost cursor of the request would prove another restore.
+      return position.equals(requestPosition)
+          ? appendPageEnd(List.of(), cursor, true)
+          : endPage(List.of(), cursor, true);
     }
     position = new StartPosition.At(removals.cursor());
     PageBuilder.BuiltPage page = new PageBuilder(builds, replica, removals).buildFromCache();
@@ -341,16 +348,17 @@ final class PullSession implements GatedTransmission.Sender {
   }
 
   private List<PageFrame> endPage(List<PageFrame> frames, Cursor cursor, boolean hasMore) {
+    return appendPageEnd(
+        frames,
+        cursor.withIssuer(history.getId(), history.findPreviousId(), authenticatedDevice),
+        hasMore);
+  }
+
+  private List<PageFrame> appendPageEnd(List<PageFrame> frames, Cursor cursor, boolean hasMore) {
     return Lists.append(
         frames,
         PageFrame.of(
-            FrameCodec.encodePageEnd(
-                cursors.encode(
-                    cursor.withIssuer(
-                        history.getId(), history.findPreviousId(), authenticatedDevice),
-                    teamName,
-                    reader.user()),
-                hasMore)));
+            FrameCodec.encodePageEnd(cursors.encode(cursor, teamName, reader.user()), hasMore)));
   }
 
   private void enqueueBuild(Team team, PagePlan plan, PageBuilder builder) {
