@@ -10,7 +10,7 @@ Another independent tester (a model) then did the same with an empty spare, whic
 
 A restore in place that skips unchanged files, as `rsync` does, also kept the marker. It is now renewed every minute, so the restore must create the old one again.
 
-**What remains.** Files of release 0.3.0 have no marker, and a restore in place can keep it if the node ran for under a minute after the copy. The first lost cursor closes those clusters.
+**What remains.** Files of release 0.3.0 have no marker, so only the first lost cursor closes those clusters. [A later fix](bug-undeclared-restore-serves-purged-data.md#restores-in-place) covers the minute after a copy.
 
 **Tests.** `cases/recovery/empty_spare_hides_restore`, `cases/recovery/undeclared_restore_serves_purged_data` and `CopyMarkerTest`
 

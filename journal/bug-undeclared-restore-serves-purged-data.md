@@ -16,7 +16,7 @@ history of the evidence. A delayed one therefore closes no later history.
 | A cursor of the current history whose position the team's leader lacks, in a pull or push | The HMAC covers the whole cursor, the cluster, the team and the user. Only applied positions are signed, and the leader answers after confirming its leadership. The unverified path of a lost key closes nothing. |
 | Such a cursor of a team that the controller lacks | No team is ever deleted. |
 | Such a cursor of a detected restore that followed the current history | The same copy was restored again. |
-| Copied files on a majority of the nodes, and on every node that answers | A restart or power loss keeps a file's creation time, and a moved node finds one that has not moved. |
+| Copied files or none on a majority of the nodes | A restart or power loss keeps a file's creation time, and nodes are moved one at a time. |
 
 ## What no system can detect
 
@@ -27,21 +27,27 @@ serve it, because service resumes by itself after a power loss. Hence B serves i
 A cursor from an unknown history that an operator declared is no proof either. A drill on copies beside the original issues the same cursor as a declared
 restore that an undeclared one has undone. It gets `history_changed`, and the alert.
 
+## Restores in place
+
+An independent reviewer (a model) found that an overwritten or skipped marker keeps its creation time. [Renewing it every minute](bug-empty-node-hides-restore.md) left that minute open.
+Now a majority of the nodes renews it after each revoke, reassignment or purge, before that is acknowledged. A restore of an earlier copy must then create the old marker again.
+
+The call is also acknowledged if no majority can renew within 1 s, because revokes must continue on full disks. The next renewal then closes that gap.
+The inode's change time would need no renewal, but was rejected: `chown -R` or a relabeling of all volumes would close a healthy cluster.
+
 ## What remains
 
-This is open for two kinds of restore, which serve purged text until a lost cursor or a backup arrives. `cases/recovery/undetected_restore_serves_purged_data` is expected to fail for both.
-
-| Restore | Why the marker misses it | Left to try |
-| --- | --- | --- |
-| In place, if the node ran for under a minute after the copy; found by an independent reviewer (a model) | An overwritten or skipped file keeps its creation time, and [the renewal](bug-empty-node-hides-restore.md) has not replaced it yet. | Renew the marker before a revoke or purge is acknowledged. |
-| Snapshots of block devices | The disks equal those after a power loss. | Keep a counter of revokes and purges outside the snapshots, such as in the backup target, and read it at the start. Or stay closed after every start of all nodes. The first needs a further service to start, and the second gives up the manual's promise that service resumes by itself (D6). |
+Snapshots of block devices serve purged text until a lost cursor or a backup arrives, as shown above. That scenario of `cases/recovery/undetected_restore_serves_purged_data` is expected to fail.
+A counter outside the snapshots, such as in the backup target, would need a further service for every start. Staying closed after every start of all nodes would give up the
+manual's promise that service resumes by itself (D6).
 
 ## Tests
 
 `RestoreApiTest` (`lostCursorClosesTheClusterOncePerRestore`, `copiedFilesCloseTheClusterBeforeAnyTabletIsServed`, and three more on teams, altered cursors and drills),
-`LostHistoryTest`, and `cases/recovery/undeclared_restore_serves_purged_data`
+`LostHistoryTest`, `cases/recovery/undeclared_restore_serves_purged_data`, and the scenarios with overwritten files of `undetected_restore_serves_purged_data`
 
 ## Cost
 
 Tablets get 503 until an operator opens the cluster, also after most data directories were copied to new machines at once. The writes of the push that closes it
-return as `unconfirmed_replay`. A node on copied files serves nothing until one peer answers. Format: the file `created-*`, and a nullable member of the cursor.
+return as `unconfirmed_replay`. A node on copied files serves nothing until half of the nodes answer.
+Each revoke, reassignment and purge waits for one more round trip and three syncs, which concurrent calls share. That was not measured. Format: the file `created-*`, and a nullable member of the cursor.

@@ -16,7 +16,7 @@ the list of 0.3.0's promises, and the text in quotation marks is from that list 
 
 ## Leaks and wrong answers
 
-- **J9, an undeclared restore serves purged data.** Fixed in part ([bug-undeclared-restore-serves-purged-data.md](bug-undeclared-restore-serves-purged-data.md), `RestoreApiTest`, `LostHistoryTest`, case `undeclared_restore_serves_purged_data`): files that were copied into a new directory close the cluster before any tablet is served, and so does any signed lost cursor. Open for a restore in place if the nodes ran for under a minute after the copy, and for snapshots of block devices, until a tablet or backup that saw the lost history calls (expected failure `undetected_restore_serves_purged_data`). Such snapshots equal the disks after a power loss, so a fix needs state outside them or gives up D6, a promise of the manual.
+- **J9, an undeclared restore serves purged data.** Fixed in part ([bug-undeclared-restore-serves-purged-data.md](bug-undeclared-restore-serves-purged-data.md), `RestoreApiTest`, `LostHistoryTest`, case `undeclared_restore_serves_purged_data`): files that were copied into a new directory or in place close the cluster before any tablet is served, and so does any signed lost cursor. Open for snapshots of block devices, until a tablet or backup that saw the lost history calls (expected failure `undetected_restore_serves_purged_data`). Such snapshots equal the disks after a power loss, so a fix needs state outside them or gives up D6, a promise of the manual.
 - **J10, a frozen node's kernel completes a page.** Fixed for a frozen node process ([bug-frozen-node-completes-page.md](bug-frozen-node-completes-page.md); case `frozen_node_completes_page`, `LeaseWatchdogTest`): a watchdog process resets each socket with unacknowledged record data when its lease ends, and I10 no longer exempts paused nodes. Open if the watchdog is frozen too, as in a paused container (expected failure `frozen_container_completes_page`).
 - **J11, resumed memory snapshots.** Fixed in part ([bug-resumed-memory-hides-lost-cursors.md](bug-resumed-memory-hides-lost-cursors.md), `CursorRulesTest`): a lost cursor is recognized, and closes the cluster, once the resumed clock is corrected. Open for a cursor whose index and time the leader has reused before that correction, and for reviews and export cursors; the expected failure is `CursorRulesTest.resumedMemoryIsNotYetDetectedIfTheClockIsNotCorrected`, and the README lists it.
 - **J12, a restore undoes later purges and revokes.** Impossible: a call that completed after the copy or the backup's last heartbeat is in no restored byte, so a history with it and one without it restore to the same cluster. R6 promises only that "no purge or revocation in the backup is undone". The cluster stays closed until the operator opens it, though nothing checks that the calls were repeated, and `backup audit` lists the archived ones.

@@ -1,4 +1,4 @@
-"""A cluster on copied files closes, also if an empty node has first caught up from a minority of the copies."""
+"""A cluster on copied files closes, also if an empty node first meets a minority of the copies."""
 
 import itertools
 import json
@@ -22,6 +22,11 @@ def select_first_nodes(cluster):
     )
 
 
+def assert_no_purged_text(cluster, token, **options):
+    page = cluster.send_with_retry("POST", "/v1/teams/north/pull", {"cursor": None}, token, **options)[1]
+    assert_true("confidential" not in json.dumps(page), "a pull has the purged text")
+
+
 def check_restore():
     with Cluster("400m", partition_count=2, node_count=6) as cluster:
         token = cluster.create_teams(["north"], "nurse")
@@ -42,9 +47,11 @@ def check_restore():
         cluster.wipe_disk(empty_node)
         for node in first_nodes:
             cluster.start_node(node)
-        wait_until(lambda: cluster.send_request(empty_node, "GET", "/health/ready")[0] == 200, 180, 0.5)
-        time.sleep(3)
-        for node in set(cluster.nodes) - set(first_nodes):
+        # The empty node would catch up in this time, if the copies served it.
+        wait_until(lambda: cluster.send_request(empty_node, "GET", "/v1/admin/cluster")[0] == 200, 180, 0.5)
+        time.sleep(12)
+        assert_no_purged_text(cluster, token, nodes=[empty_node], retry_timeout=1)
+        for node in set(cluster.nodes) - set(cluster.processes):
             cluster.start_node(node)
         wait_until(
             lambda: all(cluster.send_request(node, "GET", "/v1/admin/cluster")[0] == 200 for node in cluster.nodes),
@@ -52,8 +59,9 @@ def check_restore():
             0.5,
         )
 
-        page = cluster.send_with_retry("POST", "/v1/teams/north/pull", {"cursor": None}, token, retry_timeout=90)[1]
-        assert_true("confidential" not in json.dumps(page), "a pull has the purged text")
+        is_closed = wait_until(lambda: cluster.call_admin("GET", "cluster")["isClosed"], 30, 0.2)
+        assert_no_purged_text(cluster, token, retry_timeout=3)
+        assert_true(is_closed, "isClosed is false")
 
 
 run_scenarios({"six nodes": check_restore})

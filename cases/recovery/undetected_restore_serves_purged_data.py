@@ -16,16 +16,25 @@ def overwrite_files(cluster, node):
     shutil.copytree(copy_directory, data_directory, dirs_exist_ok=True)
 
 
-def check_restore(restore_disk, is_block_snapshot=False):
-    with Cluster("400m", partition_count=2, node_count=1, replica_count=1) as cluster:
+def restore_without_marker(cluster, node):
+    """A `tar` of a running node lists the marker, and finds it replaced when it reads it."""
+    for path in (cluster.get_node_directory(node) / "copy").glob("created-[0-9]*"):
+        path.unlink()
+    cluster.restore_disk(node)
+
+
+def check_restore(restore_disk, is_block_snapshot=False, node_count=1):
+    with Cluster("400m", partition_count=2, node_count=node_count, replica_count=node_count) as cluster:
         token = cluster.create_teams(["north"], "nurse")
         cluster.assign_patients({"p1": ["north"]})
         cluster.push_until_final(token, [create_mutation("p1", "chart", {"diagnosis": "confidential"})])
-        cluster.copy_disk(0, is_block_snapshot)
+        for node in cluster.nodes:
+            cluster.copy_disk(node, is_block_snapshot)
         cluster.call_admin("POST", "purges", {"scope": "patient", "patient": "p1"})
-        cluster.stop_nodes(0)
-        restore_disk(cluster, 0)
-        cluster.start_node(0)
+        cluster.stop_nodes(*cluster.nodes)
+        for node in cluster.nodes:
+            restore_disk(cluster, node)
+            cluster.start_node(node)
         if not cluster.wait_until_settled():
             raise RuntimeError("the cluster did not settle")
 
@@ -39,6 +48,8 @@ def check_restore(restore_disk, is_block_snapshot=False):
 run_scenarios(
     {
         "files are overwritten before the marker is renewed": lambda: check_restore(overwrite_files),
+        "files of three nodes are overwritten": lambda: check_restore(overwrite_files, node_count=3),
+        "the copy has missed the marker": lambda: check_restore(restore_without_marker),
         "snapshot of a block device": lambda: check_restore(Cluster.restore_disk, is_block_snapshot=True),
         "control: copies in a new directory": lambda: check_restore(Cluster.restore_disk),
     }

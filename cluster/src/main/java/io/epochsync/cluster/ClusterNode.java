@@ -26,6 +26,7 @@ import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ErrorCode;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +44,7 @@ public final class ClusterNode {
   private final NodeRuntime runtime;
   private final EventLoop loop;
   private final DataPlane.Factory dataPlaneFactory;
+  private final @Nullable Supplier<CompletableFuture<Void>> markerRenewer;
   private final ReadinessMonitor readiness;
   private final FailureLog declarationFailures;
   private final CompletableFuture<Void> stopRequest = new CompletableFuture<>();
@@ -54,7 +56,11 @@ public final class ClusterNode {
   private volatile @Nullable String undeclaredRestore;
 
   private ClusterNode(
-      ClusterNodeConfig config, NodeRuntime runtime, DataPlane.Factory dataPlaneFactory) {
+      ClusterNodeConfig config,
+      NodeRuntime runtime,
+      @Nullable Supplier<CompletableFuture<Void>> markerRenewer,
+      DataPlane.Factory dataPlaneFactory) {
+    this.markerRenewer = markerRenewer;
     this.config = config;
     this.runtime = runtime;
     this.dataPlaneFactory = dataPlaneFactory;
@@ -74,17 +80,29 @@ public final class ClusterNode {
       NodeRuntime runtime,
       boolean createCluster,
       DataPlane.Factory dataPlaneFactory) {
-    return start(config, runtime, createCluster, /* hasCopiedFiles= */ false, dataPlaneFactory);
+    return start(
+        config,
+        runtime,
+        createCluster,
+        /* hasCopiedFiles= */ false,
+        /* markerRenewer= */ null,
+        dataPlaneFactory);
   }
 
-  /** With {@code hasCopiedFiles}, the node serves no data until its {@link CopyCheck} has ended. */
+  /**
+   * With {@code hasCopiedFiles}, the node serves no data until its {@link CopyCheck} has ended.
+   *
+   * @param markerRenewer durably replaces the marker from which {@code hasCopiedFiles} follows, on
+   *     any thread. It is null if the nodes have no markers.
+   */
   public static ClusterNode start(
       ClusterNodeConfig config,
       NodeRuntime runtime,
       boolean createCluster,
       boolean hasCopiedFiles,
+      @Nullable Supplier<CompletableFuture<Void>> markerRenewer,
       DataPlane.Factory dataPlaneFactory) {
-    ClusterNode node = new ClusterNode(config, runtime, dataPlaneFactory);
+    ClusterNode node = new ClusterNode(config, runtime, markerRenewer, dataPlaneFactory);
     if (!hasCopiedFiles) {
       node.copyDecision.complete(null);
     }
@@ -217,7 +235,7 @@ public final class ClusterNode {
     if (!copyDecision.isDone()) {
       throw new ApiException(
           ErrorCode.UNAVAILABLE,
-          "the node's files are copies, and no other node has shown yet whether the cluster was restored");
+          "the node's files are copies, and too few other nodes have shown whether the cluster was restored");
     }
     if (requireNonNull(stateCache).getState().isAwaitingRestore()) {
       throw OriginRecord.createUnfinishedError();
@@ -258,7 +276,14 @@ public final class ClusterNode {
         _ ->
             openHost(
                 new JoinedNode.Context(
-                    config, runtime, cache, discovery, readiness, copyCheck, dataPlaneFactory)),
+                    config,
+                    runtime,
+                    cache,
+                    discovery,
+                    readiness,
+                    copyCheck,
+                    markerRenewer,
+                    dataPlaneFactory)),
         _ -> stopCompletion.complete(null));
   }
 

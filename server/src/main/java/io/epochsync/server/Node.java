@@ -53,6 +53,9 @@ public final class Node implements AutoCloseable {
   /** After the handover. A full disk blocks the last writes, which a restart does not need. */
   private static final int CLOSE_TIMEOUT_MILLIS = 2_000;
 
+  /** A hung disk blocks the last renewal of the {@link CopyMarker}. */
+  private static final int MARKER_TIMEOUT_MILLIS = 200;
+
   private final NodeConfig config;
   private final PrometheusMeterRegistry registry =
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
@@ -127,17 +130,25 @@ public final class Node implements AutoCloseable {
             .withLimits(config.limits().getQuotas(), monitor::findShortage, monitor::findDiskSpace)
             .withRetentionMillis(TimeUnit.HOURS.toMillis(config.cluster().retentionHours()));
     CopyMarker copyMarker = new CopyMarker(config.dataDirectory());
+    ScheduledExecutorService markerExecutor =
+        Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("copy-marker", true));
+    addResource(
+        () -> {
+          markerExecutor.shutdown();
+          var _ = markerExecutor.awaitTermination(MARKER_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+        });
     ClusterNode clusterNode =
         ClusterNode.start(
             clusterConfig,
             runtime,
             createsCluster,
             copyMarker.isCopy(),
+            () -> copyMarker.requestRenewal(markerExecutor),
             new DataPlanes(runtime.getMainLoop()::getMonotonicMillis, dataConfig));
     var _ =
         clusterNode
             .awaitFileAdoption()
-            .thenRun(() -> copyMarker.scheduleRenewals(checkExecutor, CopyMarker.RENEWAL_MILLIS));
+            .thenRun(() -> copyMarker.scheduleRenewals(markerExecutor, CopyMarker.RENEWAL_MILLIS));
     if (config.cluster().restoreName() != null) {
       clusterNode.declareRestore(config.cluster().restoreName());
     }

@@ -33,4 +33,18 @@ final class CopyMarkerTest {
 
     assertThat(marker.isCopy()).isTrue();
   }
+
+  @Test
+  void copyThatHasMissedTheMarkerIsDetected(@TempDir Path directory) throws Exception {
+    CopyMarker marker = new CopyMarker(directory);
+    assertThat(marker.isCopy()).as("a directory that has never had a marker").isFalse();
+    try (ScheduledExecutorService executor = Executors.newSingleThreadScheduledExecutor()) {
+      marker.requestRenewal(executor).get();
+    }
+    assertThat(marker.isCopy()).isFalse();
+
+    Files.delete(marker.listMarkers().getFirst());
+
+    assertThat(marker.isCopy()).isTrue();
+  }
 }

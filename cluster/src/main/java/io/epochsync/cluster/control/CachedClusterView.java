@@ -41,6 +41,7 @@ final class CachedClusterView implements ClusterView {
   private final Shard shard;
   private final ErasureRecord erasureRecord;
   private final LossReporter lossReporter;
+  private final MarkerRenewal markers;
   private final DetectedLosses losses;
   private final int localNode;
   private final ClusterState state;
@@ -59,7 +60,9 @@ final class CachedClusterView implements ClusterView {
       ReplicaManager replicas,
       StoreProvider stores,
       ErasureRecord erasureRecord,
-      LossReporter lossReporter) {
+      LossReporter lossReporter,
+      MarkerRenewal markers) {
+    this.markers = markers;
     this.lossReporter = lossReporter;
     losses = lossReporter.cache().getLosses();
     this.shard = shard;
@@ -139,6 +142,11 @@ final class CachedClusterView implements ClusterView {
   @Override
   public CompletableFuture<Void> reportLoss(HistoryLoss loss) {
     return shard.callShard(Shard.MAIN_INDEX, () -> lossReporter.reportLoss(loss));
+  }
+
+  @Override
+  public CompletableFuture<Void> renewCopyMarkers() {
+    return shard.callShard(Shard.MAIN_INDEX, markers::renewMarkers);
   }
 
   @Override

@@ -1,26 +1,26 @@
 package io.epochsync.cluster.control;
 
 import io.epochsync.cluster.RpcTypes;
-import io.epochsync.cluster.api.ClusterStatus;
+import io.epochsync.cluster.control.state.ClusterState;
 import io.epochsync.cluster.control.state.HistoryLoss;
 import io.epochsync.cluster.control.state.HistoryRecord;
-import io.epochsync.cluster.control.state.NodeRecord;
 import io.epochsync.cluster.control.state.StateCache;
+import io.epochsync.consensus.Member;
 import io.epochsync.consensus.RaftHost;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.model.RecordCodec;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whether a node that has started on copied files was moved, or belongs to a restored
- * cluster. One node on its original files shows a move. A majority of copies without such a node
- * closes the cluster. Runs on the main shard's loop.
+ * cluster. Current files on at least half of the voters' nodes show a move, and a majority without
+ * them closes the cluster. Until the decision the node starts no partition replica, so no other
+ * node serves its data or catches up from it. Runs on the main shard's loop.
  */
 public final class CopyCheck {
   private static final RecordCodec<Answer> CODEC = RecordCodec.of(Answer.class);
@@ -39,8 +39,9 @@ public final class CopyCheck {
    * @param hasCurrentFiles false for an undecided copy, and for a node that has started on an empty
    *     directory and has not caught up
    * @param restoreCount that of the node's history
+   * @param stateVersion that of the node's cluster state
    */
-  private record Answer(boolean hasCurrentFiles, int restoreCount) {}
+  private record Answer(boolean hasCurrentFiles, int restoreCount, long stateVersion) {}
 
   /**
    * @param completion is complete already unless the files are copies. Otherwise this check
@@ -58,6 +59,24 @@ public final class CopyCheck {
     isDeclaring = restoreName != null && !startHistory.hasRestore(restoreName);
   }
 
+  /** Any thread may call this method. */
+  boolean isDecided() {
+    return completion.isDone();
+  }
+
+  /**
+   * Returns the nodes whose files decide the check. A node without a voter of a partition has
+   * nothing to catch up with, so its files prove nothing.
+   */
+  static List<Integer> listVoterNodes(ClusterState state, RaftHost host) {
+    return state.getPartitionPlacements().stream()
+        .flatMap(placement -> placement.voters().stream())
+        .map(Member::node)
+        .distinct()
+        .filter(node -> !host.getLostNodes().contains(node))
+        .toList();
+  }
+
   void start(RaftHost host, LossReporter reporter) {
     host.getRpc()
         .registerHandler(
@@ -67,7 +86,8 @@ public final class CopyCheck {
                     CODEC.encode(
                         new Answer(
                             completion.isDone() && cache.getDiskId() == StateCache.NO_DISK_ID,
-                            countRestores()))));
+                            countRestores(),
+                            cache.getState().getVersion()))));
     loop.execute(() -> askNodes(host, reporter));
   }
 
@@ -78,33 +98,35 @@ public final class CopyCheck {
     if (completion.isDone()) {
       return;
     }
-    // A node without replicas has nothing to catch up with, so its files prove nothing.
-    Set<Integer> hosts =
-        cache.getState().getPlacements().stream()
-            .flatMap(placement -> placement.getHostedNodes().stream())
-            .collect(Collectors.toSet());
-    List<Integer> nodes =
-        cache.getState().getNodes().stream()
-            .filter(node -> node.mode() != ClusterStatus.NodeMode.REMOVED)
-            .map(NodeRecord::getId)
-            .filter(hosts::contains)
-            .filter(node -> !host.getLostNodes().contains(node))
-            .toList();
+    long stateVersion = cache.getState().getVersion();
+    List<Integer> nodes = listVoterNodes(cache.getState(), host);
+    List<Answer> answers = new ArrayList<>();
     Futures.continueOnLoop(
         loop,
-        Futures.callAll(nodes, node -> askNode(host, node)),
-        results -> {
-          List<Answer> answers = results.stream().flatMap(Optional::stream).toList();
+        Futures.callAll(
+            nodes,
+            node ->
+                askNode(host, node)
+                    .thenAccept(
+                        answer -> {
+                          answer.ifPresent(answers::add);
+                          if (isMove(answers, nodes.size())) {
+                            completion.complete(null);
+                          }
+                        })),
+        _ -> {
+          long staleCount = answers.stream().filter(answer -> !answer.hasCurrentFiles).count();
+          // With an outdated cluster state, a minority of the current nodes can be most of nodes.
           if (!completion.isDone()
               && !isDeclaring
-              && answers.size() > nodes.size() / 2
-              && answers.stream().noneMatch(Answer::hasCurrentFiles)) {
+              && staleCount > nodes.size() / 2
+              && answers.stream().allMatch(answer -> answer.stateVersion <= stateVersion)) {
             var _ =
                 reporter.reportLoss(
                     new HistoryLoss(
                         startHistory.getId(),
                         HistoryLoss.Kind.COPIES,
-                        answers.size()
+                        staleCount
                             + " of "
                             + nodes.size()
                             + " nodes have started on copied files or on none"));
@@ -115,6 +137,11 @@ public final class CopyCheck {
   }
 
   /** A node that has decided may have closed the cluster, which this one must learn first. */
+  private boolean isMove(List<Answer> answers, int nodeCount) {
+    return answers.stream().allMatch(answer -> answer.restoreCount <= countRestores())
+        && 2 * answers.stream().filter(Answer::hasCurrentFiles).count() >= nodeCount;
+  }
+
   private CompletableFuture<Optional<Answer>> askNode(RaftHost host, int node) {
     return host.getRpc()
         .call(
@@ -123,14 +150,7 @@ public final class CopyCheck {
             RpcTypes.READ_COPY_STATUS,
             new byte[0],
             PEER_TIMEOUT_MILLIS)
-        .thenApply(
-            response -> {
-              Answer answer = CODEC.decode(response);
-              if (answer.hasCurrentFiles && answer.restoreCount <= countRestores()) {
-                completion.complete(null);
-              }
-              return Optional.of(answer);
-            })
+        .thenApply(response -> Optional.of(CODEC.decode(response)))
         .exceptionally(_ -> Optional.empty());
   }
 

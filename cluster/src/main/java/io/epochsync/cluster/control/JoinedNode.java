@@ -24,7 +24,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Connects the components of a node that belongs to a cluster. Runs on the main shard's loop. */
 public final class JoinedNode {
@@ -48,6 +50,7 @@ public final class JoinedNode {
       Discovery discovery,
       ReadinessMonitor readiness,
       CopyCheck copyCheck,
+      @Nullable Supplier<CompletableFuture<Void>> markerRenewer,
       DataPlane.Factory dataPlaneFactory) {}
 
   private JoinedNode(
@@ -173,6 +176,9 @@ public final class JoinedNode {
     LossReporter lossReporter = new LossReporter(loop, rpc, cache, controller);
     lossReporter.registerHandler();
     context.copyCheck().start(hosts.getFirst(), lossReporter);
+    MarkerRenewal markers =
+        new MarkerRenewal(
+            loop, hosts.getFirst(), cache, context.copyCheck(), context.markerRenewer());
     ControllerHost controllerHost =
         new ControllerHost(loop, context.runtime().disk(), rpc, cache, context.config().control());
     List<ShardStateCache> copies =
@@ -188,6 +194,7 @@ public final class JoinedNode {
                     controller,
                     controllerHost,
                     lossReporter,
+                    markers,
                     storedPartitions))
         .thenApply(
             shards ->
@@ -213,7 +220,12 @@ public final class JoinedNode {
     if (isStopping) {
       return;
     }
-    if (cache.getDiskId() != StateCache.NO_DISK_ID && !voters.hasWaitingReplica()) {
+    // Only a founder still needs its disk ID for a replica that is no voter of a partition.
+    boolean isWaiting =
+        cache.getState().getSettings().founderDiskIds().contains(cache.getDiskId())
+            ? voters.hasWaitingReplica()
+            : !voters.waitReasons().isEmpty();
+    if (cache.getDiskId() != StateCache.NO_DISK_ID && !isWaiting) {
       cache.finishBootstrap();
     }
     if (cache.getState().getNode(config.nodeId()).mode() == ClusterStatus.NodeMode.REMOVED) {

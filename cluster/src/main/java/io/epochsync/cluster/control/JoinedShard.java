@@ -35,7 +35,8 @@ final class JoinedShard {
   }
 
   /**
-   * {@code controller}, {@code controllerHost} and {@code lossReporter} belong to the main shard.
+   * {@code controller}, {@code controllerHost}, {@code lossReporter} and {@code markers} belong to
+   * the main shard.
    */
   JoinedShard(
       JoinedNode.Context context,
@@ -44,6 +45,7 @@ final class JoinedShard {
       ControllerClient controller,
       ControllerHost controllerHost,
       LossReporter lossReporter,
+      MarkerRenewal markers,
       Set<Integer> storedPartitions) {
     this.host = host;
     loop = host.getShard().getLoop();
@@ -54,6 +56,7 @@ final class JoinedShard {
             cache,
             context.config().control(),
             storedPartitions,
+            context.copyCheck()::isDecided,
             group ->
                 group == RaftHost.CONTROLLER_GROUP
                     ? controllerHost
@@ -68,7 +71,8 @@ final class JoinedShard {
             replicas,
             context.runtime().stores(),
             context.cache().getErasureRecord(),
-            lossReporter);
+            lossReporter,
+            markers);
     dataPlane = context.dataPlaneFactory().createDataPlane(host, view);
   }
 

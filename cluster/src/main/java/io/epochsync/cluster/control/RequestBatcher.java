@@ -26,6 +26,11 @@ final class RequestBatcher {
     this.sender = sender;
   }
 
+  /** Adds a request that names no team. */
+  CompletableFuture<Void> addRequest() {
+    return addTeam("");
+  }
+
   CompletableFuture<Void> addTeam(String team) {
     if (waitingTeams.size() >= MAX_WAITING_REQUESTS) {
       return Failures.createUnavailable(

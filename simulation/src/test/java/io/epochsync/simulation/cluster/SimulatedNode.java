@@ -79,6 +79,11 @@ public final class SimulatedNode {
 
   /** Starts a process unless one is running. Only the first one may create the cluster. */
   public void startProcess() {
+    startProcess(/* hasCopiedFiles= */ false);
+  }
+
+  /** With {@code hasCopiedFiles}, the process finds that its files are copies. */
+  public void startProcess(boolean hasCopiedFiles) {
     if (machine.isRunning()) {
       return;
     }
@@ -103,6 +108,8 @@ public final class SimulatedNode {
                 NodeRuntime.RELEASE_LEVELS,
                 () -> 0),
             process == null,
+            hasCopiedFiles,
+            /* markerRenewer= */ null,
             (host, view) -> {
               DataPlane dataPlane =
                   dataPlanes.createDataPlane(

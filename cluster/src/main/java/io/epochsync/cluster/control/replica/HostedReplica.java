@@ -20,6 +20,7 @@ import io.epochsync.core.store.CorruptStoreException;
 import io.epochsync.protocol.ByteWriter;
 import io.epochsync.protocol.MalformedDataException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,10 +41,17 @@ import org.slf4j.LoggerFactory;
  */
 final class HostedReplica implements ReplicaListener {
   private static final Logger LOGGER = LoggerFactory.getLogger(HostedReplica.class);
+  private static final String LOADING_REASON = "loading its data";
   private static final long CONFIRMATION_INTERVAL_MILLIS = 1_000;
+  private static final long OPEN_RETRY_MILLIS = 50;
 
-  /** What the replicas of one shard share. */
-  record Context(EventLoop loop, RaftHost host, ShardStateCache cache, ControlConfig config) {}
+  /** What the replicas of one shard share. {@code mayOpenPartitions} never returns to false. */
+  record Context(
+      EventLoop loop,
+      RaftHost host,
+      ShardStateCache cache,
+      ControlConfig config,
+      BooleanSupplier mayOpenPartitions) {}
 
   private enum Phase {
     OPENING,
@@ -63,7 +71,7 @@ final class HostedReplica implements ReplicaListener {
   private Phase phase = Phase.OPENING;
   private @Nullable RunningReplica running;
   private boolean hasDiverged;
-  private String waitReason = "loading its data";
+  private String waitReason = LOADING_REASON;
 
   /** Completes when no earlier step uses the storage any more. */
   private CompletableFuture<Void> storageRelease = completedFuture(null);
@@ -120,6 +128,16 @@ final class HostedReplica implements ReplicaListener {
   }
 
   void open() {
+    if (phase != Phase.OPENING) {
+      return;
+    }
+    if (group != RaftHost.CONTROLLER_GROUP && !context.mayOpenPartitions().getAsBoolean()) {
+      waitReason =
+          "on copied files, and waiting for more nodes to show whether the cluster was restored";
+      loop.schedule(OPEN_RETRY_MILLIS, this::open);
+      return;
+    }
+    waitReason = LOADING_REASON;
     CompletableFuture<CompletableFuture<Void>> opening = new CompletableFuture<>();
     storageRelease = opening.thenCompose(release -> release);
     Futures.continueOnLoop(

@@ -24,6 +24,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -59,8 +60,9 @@ public final class ReplicaManager {
       ShardStateCache cache,
       ControlConfig config,
       Set<Integer> storedPartitions,
+      BooleanSupplier mayOpenPartitions,
       IntFunction<ReplicaStorage> storageFactory) {
-    context = new HostedReplica.Context(loop, host, cache, config);
+    context = new HostedReplica.Context(loop, host, cache, config, mayOpenPartitions);
     this.loop = loop;
     this.host = host;
     this.cache = cache;

@@ -40,7 +40,13 @@ public final class AccessDriver {
           RpcTypes.RUN_ADMIN_CALL,
           CallRequest.class,
           AccessResult.class,
-          (replica, request) -> replica.getLeadership().access.runCall(request));
+          (replica, request) ->
+              replica
+                  .getLeadership()
+                  .access
+                  .runCall(request)
+                  .thenCompose(
+                      result -> renewCopyMarkers(replica, request).thenApply(_ -> result)));
 
   private static final long RETRY_DELAY_MILLIS = 50;
 
@@ -121,6 +127,27 @@ public final class AccessDriver {
               return result;
             })
         .thenCompose(result -> addMissingRecords(submit.request().operation(), result));
+  }
+
+  /** A restore in place must not undo an acknowledged revoke or purge without being detected. */
+  private static CompletableFuture<Void> renewCopyMarkers(
+      PartitionReplica replica, CallRequest request) {
+    return canRemoveAccess(request.command.submit().request().operation())
+        ? replica.view.renewCopyMarkers()
+        : CompletableFuture.allOf();
+  }
+
+  private static boolean canRemoveAccess(AccessOperation operation) {
+    return switch (operation.getOriginal()) {
+      case AccessOperation.AssignPatient _,
+          AccessOperation.PurgePatient _,
+          AccessOperation.RevokeDevice _,
+          AccessOperation.RevokeSharedDevice _ ->
+          true;
+      case AccessOperation.SetMembership membership -> !membership.isMember();
+      case AccessOperation.SetSuspension suspension -> suspension.isSuspended();
+      default -> false;
+    };
   }
 
   private CompletableFuture<AccessResult> addMissingRecords(

@@ -49,7 +49,7 @@ public final class PartitionReplica implements DataPlane.Replica, PartitionListe
   public final PageMemory pageMemory;
   public final TeamWatchers watchers;
 
-  private final ClusterView view;
+  final ClusterView view;
   private final PartitionTable<PartitionReplica> replicas;
   private final SharedBuilds builds;
   private final ShardEraser eraser;
