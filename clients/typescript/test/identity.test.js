@@ -139,6 +139,11 @@ for (const [description, options, errorName] of [
   ['no token', { getToken: blockForever, tokenTimeoutMillis: 20 }, 'TokenError'],
   ["another user's token", { getToken: () => createUnsignedToken(OTHER_USER) }, 'IdentityError'],
   ['a refused token', {}, 'ApiError'],
+  [
+    'a token that is no header value',
+    { getToken: () => `${createUnsignedToken()}\nx` },
+    'TokenError',
+  ],
 ]) {
   it(`gets its removals after a restart with ${description}, which is no sync`, async (context) => {
     const device = createDevice(context);

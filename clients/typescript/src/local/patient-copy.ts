@@ -55,6 +55,10 @@ export class PatientCopy {
     this.header[counter] += operations.write(writer).size - previousSize;
   }
 
+  isBelowMinVersion(): boolean {
+    return this.header.version < this.getMinVersion();
+  }
+
   /** Returns the version of this copy, or the higher one that a removed copy had reached. */
   getMinVersion(): number {
     const { version, throughVersion, isOutdated } = this.header;

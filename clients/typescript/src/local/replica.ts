@@ -40,6 +40,11 @@ export class Replica {
   private readonly purgedPatients = new Set<string>();
   private readonly purgedRecords = new Map<string, Set<string>>();
   private readonly dirtyCopies = new Map<PatientCopy, CopyEntry>();
+  /**
+   * The newest removed copy of each patient, until a copy arrives, which can be older if its page was
+   * in transit. No such page outlives the client, so this is not stored.
+   */
+  private readonly removedCopies = new Map<string, { team: string; minVersion: number }>();
   private readonly index: CopyIndex;
 
   /** @param changedPatients receives each patient whose complete copies change */
@@ -120,13 +125,11 @@ export class Replica {
     COPY_KINDS.forEach((kind) => {
       this.eraseCopy(team, kind, patient);
     });
+    if (minVersion >= (this.removedCopies.get(patient)?.minVersion ?? 1)) {
+      this.removedCopies.set(patient, { team: team.id, minVersion });
+    }
     for (const otherTeam of minVersion > 0 ? this.teams.values() : []) {
-      const copy = otherTeam.copy.get(patient);
-      if (copy && copy.getMinVersion() < minVersion) {
-        copy.header.throughVersion = Math.max(copy.header.throughVersion, minVersion);
-        copy.header.isOutdated = this.hasNewOutdatedCopy = true;
-        this.markDirty(otherTeam, 'copy', patient, copy);
-      }
+      COPY_KINDS.forEach((kind) => this.raiseMinVersion(otherTeam, kind, patient, minVersion));
     }
   }
 
@@ -142,7 +145,7 @@ export class Replica {
   listOutdatedCopies(teamId: string): Map<string, number> {
     const minVersions = new Map<string, number>();
     this.teams.get(teamId)?.copy.forEach((copy, patient) => {
-      if (copy.header.version < copy.getMinVersion()) {
+      if (copy.isBelowMinVersion()) {
         minVersions.set(patient, copy.getMinVersion());
       }
     });
@@ -227,6 +230,7 @@ export class Replica {
     if (!copy) {
       copy = PatientCopy.createEmpty(this.index.allocateId(), version);
       team.copy.set(patient, copy);
+      this.markArrivedCopy(team, patient, 0);
     }
     copy.header.version = version;
     copy.append(operations, 'changeBytes');
@@ -260,10 +264,16 @@ export class Replica {
     partial: PatientCopy,
     throughVersion: number,
   ): void {
+    const replaced = team.copy.get(patient);
+    const minVersion = Math.max(
+      partial.getMinVersion(),
+      replaced?.isBelowMinVersion() ? replaced.getMinVersion() : 0,
+    );
     this.deleteCopy(team, 'copy', patient);
     team.partial.delete(patient);
-    partial.header.throughVersion = throughVersion;
+    Object.assign(partial.header, { throughVersion, isOutdated: undefined });
     team.copy.set(patient, partial);
+    this.markArrivedCopy(team, patient, minVersion);
     this.markDirty(team, 'copy', patient, partial);
   }
 
@@ -318,6 +328,30 @@ export class Replica {
     const records = copy.decodeRecords(segments);
     this.getPurgedRecords(patient)?.forEach((record) => records.delete(record));
     return records;
+  }
+
+  /** Makes the new copy remember `minVersion`, and that of another team's removed copy. */
+  private markArrivedCopy(team: TeamReplica, patient: string, minVersion: number): void {
+    this.raiseMinVersion(team, 'copy', patient, minVersion);
+    const removed = this.removedCopies.get(patient);
+    this.removedCopies.delete(patient);
+    if (removed && removed.team !== team.id) {
+      this.raiseMinVersion(team, 'copy', patient, removed.minVersion);
+    }
+  }
+
+  private raiseMinVersion(
+    team: TeamReplica,
+    kind: CopyKind,
+    patient: string,
+    minVersion: number,
+  ): void {
+    const copy = team[kind].get(patient);
+    if (copy && copy.getMinVersion() < minVersion) {
+      copy.header.throughVersion = Math.max(copy.header.throughVersion, minVersion);
+      copy.header.isOutdated = this.hasNewOutdatedCopy = true;
+      this.markDirty(team, kind, patient, copy);
+    }
   }
 
   private markDirty(team: TeamReplica, kind: CopyKind, patient: string, copy: PatientCopy): void {

@@ -23,12 +23,16 @@ interface FrameHeader {
   readonly payloadLength: number;
 }
 
+/** A page is still incomplete `maxPageMillis` after its first bytes. */
+export class SlowPageError extends Error {}
+
 /**
  * Yields the whole pages of a binary stream that arrives in arbitrary pieces. An incomplete page at
  * the end, which the server leaves when a removal interrupts it, is discarded.
  */
 export async function* readPages(
   chunks: AsyncIterable<Uint8Array> | Iterable<Uint8Array>,
+  maxPageMillis = Infinity,
 ): AsyncGenerator<Page> {
   await initializeZstd();
   let events: PageEvent[] = [];
@@ -36,7 +40,9 @@ export async function* readPages(
   let header: FrameHeader | undefined;
   let buffer = new Uint8Array(HEADER_BYTES);
   let filledLength = 0;
+  let pageStartMillis: number | undefined;
   for await (const chunk of chunks) {
+    pageStartMillis ??= performance.now();
     for (let position = 0; position < chunk.length;) {
       const piece = chunk.subarray(position, position + buffer.length - filledLength);
       buffer.set(piece, filledLength);
@@ -63,6 +69,7 @@ export async function* readPages(
         };
         events = [];
         byteCount = 0;
+        pageStartMillis = undefined;
       } else {
         for (const event of readEvents(header, reader)) {
           events.push(event);
@@ -70,6 +77,9 @@ export async function* readPages(
       }
       header = undefined;
       buffer = new Uint8Array(HEADER_BYTES);
+    }
+    if (pageStartMillis !== undefined && performance.now() - pageStartMillis >= maxPageMillis) {
+      throw new SlowPageError(`a page is incomplete after ${maxPageMillis} ms`);
     }
   }
 }

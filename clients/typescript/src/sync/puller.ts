@@ -1,10 +1,11 @@
 import { ApiError, canDependOnToken, NetworkError, StoreError } from '../errors.js';
 import type { SyncProgress } from '../listeners.js';
 import type { Page } from '../protocol/events.js';
+import { SlowPageError } from '../protocol/page-reader.js';
 import type { Attempt } from './attempt.js';
 import { pullRemovals } from './cursor-authentication.js';
 import { PageWriter } from './page-writer.js';
-import { SizeLimit } from './size-limit.js';
+import { SizeLimit, SLOW_LINK_PAGE_BYTES } from './size-limit.js';
 
 const MIN_SHRUNK_PAGE_BYTES = 4 << 10;
 /** Enough for the largest record at 20 kbit/s. */
@@ -163,6 +164,13 @@ export async function pullTeam(
     }
     return 'incomplete';
   } catch (error) {
+    if (error instanceof SlowPageError) {
+      pull.pageSize.shrinkTo(SLOW_LINK_PAGE_BYTES);
+      return 'incomplete';
+    }
+    if (transport.isAborted() && !hasReachedHead) {
+      pull.pageSize.shrinkTo(SLOW_LINK_PAGE_BYTES);
+    }
     if (
       error instanceof ApiError &&
       error.status === 403 &&

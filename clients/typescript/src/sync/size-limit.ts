@@ -7,6 +7,9 @@ const FULL_BATCH_UPLOAD_MILLIS = 8000;
 /** About the lowest rate that the server accepts by default. */
 const MIN_UPLOAD_BYTES_PER_MILLI = 1;
 
+/** The page size after a slow page or an abort, because the end of a sync discards an incomplete page. */
+export const SLOW_LINK_PAGE_BYTES = 64 << 10;
+
 /** The elements of one request body. */
 export interface RequestBatch {
   readonly mutations: readonly QueuedMutation[];
@@ -38,6 +41,10 @@ export class SizeLimit {
     ) {
       this.setByteCount(Math.floor(Math.min(this.byteCount, failedBytes) / 2));
     }
+  }
+
+  shrinkTo(byteCount: number): void {
+    this.setByteCount(Math.min(this.byteCount, byteCount));
   }
 
   grow(): void {

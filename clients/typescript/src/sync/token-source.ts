@@ -109,9 +109,9 @@ export class TokenSource {
         this.isBlocked = false;
         if (callNumber > this.lastTokenCallNumber) {
           this.lastTokenCallNumber = callNumber;
-          this.lastToken = token;
+          this.lastToken = token.trim();
         }
-        return this.lastToken ?? token;
+        return this.lastToken ?? token.trim();
       },
       (cause: unknown) => {
         throw new TokenError(`getToken failed: ${String(cause)}`, { cause });

@@ -15,6 +15,7 @@ import { createBodyReader, createRequestOptions, hasBodyStream } from './fetch-s
 import type { BodyReader } from './fetch-support.js';
 import { batchPages } from './page-batches.js';
 import { getSilenceMillis, PeerWatcher } from './peer-watcher.js';
+import { SLOW_LINK_PAGE_BYTES } from './size-limit.js';
 import type { RequestBatch } from './size-limit.js';
 import type { SyncContext } from './sync-context.js';
 import type { TeamRoute } from './topology.js';
@@ -155,7 +156,8 @@ export class Transport {
   }
 
   /**
-   * Yields the pages after `request.cursor`, in batches for one transaction each.
+   * Yields the pages after `request.cursor`, in batches for one transaction each. Throws
+   * `SlowPageError` if the link is too slow for `request.maxBytes`.
    *
    * @param downloadMillis is added to the timeout for the response's headers
    */
@@ -186,7 +188,10 @@ export class Transport {
     );
     try {
       for await (const pages of batchPages(
-        readPages(chunks),
+        readPages(
+          chunks,
+          request.maxBytes > SLOW_LINK_PAGE_BYTES ? this.getTimeoutMillis() / 2 : Infinity,
+        ),
         MAX_PAGES_PER_BATCH * request.maxBytes,
       )) {
         // One chunk can hold many pages, none of which is applied after an abort.
@@ -217,6 +222,10 @@ export class Transport {
   /** Returns the application's token, whoever it belongs to. */
   getUncheckedToken(): Promise<string> {
     return this.context.tokens.getUncheckedToken(this.signal);
+  }
+
+  isAborted(): boolean {
+    return this.signal.aborted;
   }
 
   getTimeoutMillis(): number {
@@ -310,7 +319,7 @@ export class Transport {
     try {
       const headers = {
         ...(token !== null && {
-          Authorization: `Bearer ${token ?? (await this.getOwnerToken(signal))}`,
+          Authorization: createAuthorization(token ?? (await this.getOwnerToken(signal))),
         }),
         Accept: mediaType,
         'Epochsync-Client': CLIENT_NAME,
@@ -354,6 +363,14 @@ export class Transport {
       controller.abort();
     }
   }
+}
+
+/** `fetch` would report an invalid header as a failure of the network. */
+function createAuthorization(token: string): string {
+  if (/[^ -~]/.test(token)) {
+    throw new TokenError('the token has a character that is not printable ASCII');
+  }
+  return `Bearer ${token}`;
 }
 
 /** Returns one answer for each of `mutations`, in order. */

@@ -15,7 +15,7 @@ abstract class BatchLoop extends RequestLoop {
   /** The typical size of a write's key, IDs and member names. */
   private static final int WRITE_OVERHEAD_BYTES = 150;
 
-  /** Only a batch that is answered within this time doubles the limit. */
+  /** Only a full batch that is answered within this time doubles the limit. */
   private static final long FAST_RESPONSE_MILLIS = 5000;
 
   /** The writes of the latest request. */
@@ -23,6 +23,7 @@ abstract class BatchLoop extends RequestLoop {
 
   private final SizeLimit batchLimit = SizeLimit.createForBatches();
   private int batchBytes;
+  private boolean isBatchFull;
 
   BatchLoop(SyncContext context, Observer observer, List<String> baseUrls) {
     super(context, observer, baseUrls);
@@ -44,11 +45,13 @@ abstract class BatchLoop extends RequestLoop {
   final void fillBatch(Iterator<Long> sequences) {
     batch.clear();
     batchBytes = 0;
+    isBatchFull = false;
     while (sequences.hasNext() && batch.size() < MAX_BATCH_WRITES) {
       LocalWrite write = context.store.getWrites().getWriteOrRetained(sequences.next());
       if (write != null) {
         int newBatchBytes = batchBytes + WRITE_OVERHEAD_BYTES + estimateBytes(write);
         if (!batch.isEmpty() && newBatchBytes > batchLimit.getBytes()) {
+          isBatchFull = true;
           return;
         }
         batch.add(write);
@@ -73,7 +76,8 @@ abstract class BatchLoop extends RequestLoop {
                   + baseUrl
                   + " have the status retry"),
           false);
-    } else if (context.getMonotonicMillis() - requestMillis <= FAST_RESPONSE_MILLIS) {
+    } else if (isBatchFull
+        && context.getMonotonicMillis() - requestMillis <= FAST_RESPONSE_MILLIS) {
       batchLimit.doubleLimit();
     }
   }

@@ -111,6 +111,9 @@ abstract class RequestLoop {
   /** Makes the next request, or its response, smaller than the one that has just failed. */
   void reduceSize() {}
 
+  /** Handles a page that is still incomplete half a request timeout after its first bytes. */
+  void handleSlowPage() {}
+
   /** Returns whether the open request is a stream that is silent until something changes. */
   boolean isWaitingForEvents() {
     return false;
@@ -166,6 +169,14 @@ abstract class RequestLoop {
       timer.cancel();
       timer = null;
     }
+  }
+
+  /** Cancels because the sync has ended, which the request may have outlasted by its size. */
+  final void cancelAndReduceSize() {
+    if (hasOpenRequest() && !isWaitingForEvents()) {
+      reduceSize();
+    }
+    cancel();
   }
 
   final void send(String path, String accept, byte @Nullable [] body) {
@@ -252,6 +263,7 @@ abstract class RequestLoop {
     private volatile @Nullable Problem tokenProblem;
     private @Nullable String retryAfter;
     private boolean isMalformed;
+    private @Nullable Long pageStartMillis;
     private volatile @Nullable String history;
     private @Nullable Long dateMillis;
     private volatile long lastActivityMillis = context.getMonotonicMillis();
@@ -364,7 +376,7 @@ abstract class RequestLoop {
 
     private void consume(ByteBuffer data) {
       if (status == 200 && acceptsPages) {
-        pageReader.readMergedPages(data, page -> runIfOpen(() -> handlePage(page)));
+        consumePages(data);
       } else if (data.remaining() > Limits.MAX_FRAME_BYTES - body.size()) {
         throw new MalformedDataException(
             "response body exceeds " + Limits.MAX_FRAME_BYTES + " bytes");
@@ -372,6 +384,24 @@ abstract class RequestLoop {
         byte[] bytes = new byte[data.remaining()];
         data.get(bytes);
         body.writeRaw(bytes);
+      }
+    }
+
+    private void consumePages(ByteBuffer data) {
+      long nowMillis = context.getMonotonicMillis();
+      if (pageStartMillis == null) {
+        pageStartMillis = nowMillis;
+      }
+      pageReader.readMergedPages(
+          data,
+          page -> {
+            pageStartMillis = null;
+            runIfOpen(() -> handlePage(page));
+          });
+      if (pageStartMillis != null
+          && nowMillis - pageStartMillis >= context.config.requestTimeout().toMillis() / 2) {
+        pageStartMillis = null;
+        runIfOpen(RequestLoop.this::handleSlowPage);
       }
     }
 

@@ -2,7 +2,7 @@ package io.epochsync.client;
 
 /** The size in bytes of a batch or a page, which halves and doubles between two bounds. */
 final class SizeLimit {
-  private static final int INITIAL_BATCH_BYTES = 64 << 10;
+  static final int INITIAL_BATCH_BYTES = 64 << 10;
 
   /** Keeps even the largest JSON form of a batch below the server's limit for a request. */
   private static final int MAX_BATCH_BYTES = 512 << 10;

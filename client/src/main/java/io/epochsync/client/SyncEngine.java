@@ -373,9 +373,9 @@ final class SyncEngine implements RequestLoop.Observer {
   private void cancelRequests() {
     directory.cancel();
     ownerProver.cancel();
-    statusChecker.cancel();
-    pullers.values().forEach(RequestLoop::cancel);
-    uploaders.values().forEach(RequestLoop::cancel);
+    statusChecker.cancelAndReduceSize();
+    pullers.values().forEach(RequestLoop::cancelAndReduceSize);
+    uploaders.values().forEach(RequestLoop::cancelAndReduceSize);
     context.watchSender.cancelRequests();
   }
 }

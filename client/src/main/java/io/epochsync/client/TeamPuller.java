@@ -201,6 +201,15 @@ final class TeamPuller extends RequestLoop {
     }
   }
 
+  /** Requests smaller pages at once, because the end of a sync discards an incomplete one. */
+  @Override
+  void handleSlowPage() {
+    if (pageLimit.getBytes() > MIN_OFFLINE_PAGE_BYTES) {
+      pageLimit.shrinkBelow(2 * MIN_OFFLINE_PAGE_BYTES);
+      cancel();
+    }
+  }
+
   @Override
   void handlePage(Page receivedPage) {
     // Removals without a token do not make the team current.

@@ -37,6 +37,9 @@ final class TeamUploader extends BatchLoop {
   /** The last write that is pushed before those of the deferred patients. */
   private long deferralEndSequence = Long.MAX_VALUE;
 
+  /** The large writes that were deferred once, before their first push. */
+  private final Set<Long> deferredLargeSequences = new HashSet<>();
+
   private @Nullable Problem deferredRefusal;
 
   private final Map<String, MutationResult.Reason> exceededQuotasByPatient = new HashMap<>();
@@ -75,6 +78,9 @@ final class TeamUploader extends BatchLoop {
     }
 
     selectBatch();
+    while (tryDeferLargeWrite()) {
+      selectBatch();
+    }
     if (!batch.isEmpty()) {
       if (!writeQueue.history.tryRecordSending(batch)) {
         batch.clear();
@@ -174,6 +180,19 @@ final class TeamUploader extends BatchLoop {
     resolvedSequences.forEach(this::removeWrite);
   }
 
+  /** A large write can outlast every sync, so the writes of other patients are pushed first. */
+  private boolean tryDeferLargeWrite() {
+    boolean isDeferred =
+        !context.isFollowing
+            && batch.size() == 1
+            && estimateBytes(batch.get(0)) > SizeLimit.INITIAL_BATCH_BYTES
+            && deferredLargeSequences.add(batch.get(0).sequence());
+    if (isDeferred) {
+      deferPatient(batch.get(0));
+    }
+    return isDeferred;
+  }
+
   private void deferPatient(LocalWrite write) {
     deferredPatients.add(write.mutation().patient());
     deferralEndSequence = Math.min(deferralEndSequence, writeQueue.getLastSequence());
@@ -217,6 +236,7 @@ final class TeamUploader extends BatchLoop {
   }
 
   private void removeWrite(long sequence) {
+    deferredLargeSequences.remove(sequence);
     writeCountsByPatient.computeIfPresent(
         patientsBySequence.remove(sequence), (patient, count) -> count == 1 ? null : count - 1);
   }

@@ -98,7 +98,7 @@ final class TokenSource {
 
   private void callSupplier(long callNumber, CompletableFuture<String> result) {
     try {
-      String token = context.config.tokenSupplier().get();
+      String token = context.config.tokenSupplier().get().trim();
       Identity identity = context.config.decodeIdentity(token);
       synchronized (context) {
         if (context.isClosed || context.tokenSource != this) {
@@ -111,6 +111,10 @@ final class TokenSource {
         // It stays null if the token is refused.
         lastToken = null;
         context.ownership.requireOwner(identity);
+        if (token.chars().anyMatch(character -> character < ' ' || character > '~')) {
+          throw new IllegalArgumentException(
+              "the token has a character that is not printable ASCII");
+        }
         lastToken = token;
         lastProblem = null;
       }

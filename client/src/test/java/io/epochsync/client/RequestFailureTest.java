@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochsync.client.store.LocalWrite;
 import io.epochsync.protocol.Operation;
+import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -112,6 +114,59 @@ final class RequestFailureTest extends ScriptedClientTest {
       transport.getOpen(PULL).handler.onHeaders(200, null);
       resetPull(expectedKibibytes);
     }
+  }
+
+  @Test
+  void slowPageIsRequestedAgainOnceWithSmallerSize() {
+    byte[] page = Pages.encode(createPage("c2", createPulseChange(4, 72)));
+    CompletableFuture<Void> sync = startSync();
+    for (String expectedMember : new String[] {"\"maxBytes\":1048576", "\"maxBytes\":65536"}) {
+      ManualTransport.Exchange pull = transport.getOpen(PULL);
+      assertThat(pull.getBody()).contains(expectedMember);
+      pull.handler.onHeaders(200, null);
+      pull.handler.onData(ByteBuffer.wrap(page, 0, 1));
+      scheduler.advance(10_000);
+      pull.handler.onData(ByteBuffer.wrap(page, 1, 1));
+    }
+    transport.getOpen(PULL).handler.onData(ByteBuffer.wrap(page, 2, page.length - 2));
+    transport.getOpen(PULL).handler.onEnd();
+    assertSucceeded(sync);
+    assertThat(getPulse()).isEqualTo("72");
+  }
+
+  @Test
+  void timeoutOfSyncShrinksPageAndBatch() {
+    IntStream.range(0, 10).forEach(index -> writeNote("q" + index, 30_000));
+    CompletableFuture<Void> sync = client.sync(Duration.ofSeconds(1));
+    transport.getOpen(TEAMS).respond(200, NORTH);
+    scheduler.advance(1000);
+    assertFailed(sync, "did not finish");
+
+    assertThat(startSync()).isNotDone();
+    assertThat(transport.getOpen(PULL).getBody()).contains("\"maxBytes\":524288");
+    assertThat(transport.getOpen(PUSH).getBody()).hasSizeBetween(30_000, 31_000);
+  }
+
+  @Test
+  void syncPushesOtherPatientsBeforeLargeWrite() {
+    String largeKey = writeNote("q1", 600_000);
+    String laterKey = writeNote("q1", 10);
+    String otherKey = writeNote("q2", 10);
+    assertThat(startSync()).isNotDone();
+    assertThat(transport.getOpen(PUSH).getBody()).contains(otherKey).doesNotContain(laterKey);
+    transport.getOpen(PUSH).respond(200, APPLIED);
+    assertThat(transport.getOpen(PUSH).getBody()).contains(largeKey);
+  }
+
+  @Test
+  void batchGrowsOnlyAfterFullOne() {
+    startFollowing();
+    writeNote("q", 10);
+    transport.getOpen(PUSH).respond(200, APPLIED);
+    client.stopFollowing();
+    IntStream.range(0, 10).forEach(index -> writeNote("q" + index, 30_000));
+    startFollowing();
+    assertThat(transport.getOpen(PUSH).getBody()).hasSizeBetween(60_000, 61_000);
   }
 
   @Test

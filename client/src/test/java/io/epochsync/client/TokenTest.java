@@ -65,6 +65,23 @@ final class TokenTest extends ScriptedClientTest {
   }
 
   @Test
+  void ignoresWhiteSpaceAroundToken() {
+    String expectedToken = token;
+    token += "\r\n";
+    startFollowing();
+    assertThat(transport.getOpen(PULL).fetchToken()).isEqualTo(expectedToken);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\nx", "\u2026"})
+  void getsRemovalsIfTokenIsNoHeaderValue(String suffix) {
+    token += suffix;
+    startFollowing();
+    assertThat(transport.getOpen(PULL).fetchToken()).isNull();
+    assertThat(transport.getOpen(PULL).getBody()).contains(OWNER_MEMBERS);
+  }
+
+  @Test
   void lateTokenOfEarlierCallDoesNotEndRefusal() {
     String ownerToken = token;
     startFollowing();

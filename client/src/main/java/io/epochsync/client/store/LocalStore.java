@@ -64,7 +64,16 @@ public final class LocalStore implements ReplicaStore {
     }
   }
 
+  private record RemovedCopy(String team, long minVersion) {}
+
   private final Storage storage;
+
+  /**
+   * The newest removed copy of each patient, until a copy arrives, which can be older if its page
+   * was in transit. No such page outlives this object, so this is not stored.
+   */
+  private final Map<String, RemovedCopy> removedCopies = new HashMap<>();
+
   private @Nullable Cache cache;
   private boolean hasNewOutdatedCopy;
 
@@ -150,6 +159,7 @@ public final class LocalStore implements ReplicaStore {
           storage.requestErasure();
         });
     cache = null;
+    removedCopies.clear();
   }
 
   /** Returns the local writes. The table is valid until a transaction fails. */
@@ -297,7 +307,11 @@ public final class LocalStore implements ReplicaStore {
             .getOrCreateTeam(team)
             .copies
             .computeIfAbsent(change.patient(), patient -> createCopy(team, patient, false));
+    boolean isNew = copy.version == 0;
     copy.version = change.version();
+    if (isNew) {
+      markArrivedCopy(copy, 0);
+    }
     copy.append(change.operations());
     getCache().dirtyCopies.add(copy);
   }
@@ -328,9 +342,16 @@ public final class LocalStore implements ReplicaStore {
   public void completeState(String team, String patient, long throughVersion) {
     Team entry = getCache().getOrCreateTeam(team);
     PatientCopy state = Objects.requireNonNull(entry.partialStates.remove(patient));
+    PatientCopy replaced = entry.copies.put(patient, state);
+    long minVersion =
+        Math.max(
+            state.getMinVersion(),
+            replaced != null && replaced.isBelowMinVersion() ? replaced.getMinVersion() : 0);
     state.isPartial = false;
+    state.clearMinVersion();
     state.throughVersion = throughVersion;
-    deleteCopy(entry.copies.put(patient, state));
+    markArrivedCopy(state, minVersion);
+    deleteCopy(replaced);
     getCache().dirtyCopies.add(state);
   }
 
@@ -352,7 +373,7 @@ public final class LocalStore implements ReplicaStore {
   private List<PatientCopy> listOutdatedCopies() {
     return getCache().teams.values().stream()
         .flatMap(team -> team.copies.values().stream())
-        .filter(copy -> copy.version < copy.getMinVersion())
+        .filter(PatientCopy::isBelowMinVersion)
         .collect(Collectors.toList());
   }
 
@@ -361,12 +382,34 @@ public final class LocalStore implements ReplicaStore {
     if (removed == null) {
       return;
     }
-    for (PatientCopy copy : getCopies(removed.patient)) {
-      if (copy.getMinVersion() < removed.getMinVersion()) {
-        copy.raiseMinVersion(removed.getMinVersion());
-        getCache().dirtyCopies.add(copy);
-        runAfterCommit(() -> hasNewOutdatedCopy = true);
+    long minVersion = removed.getMinVersion();
+    removedCopies.merge(
+        removed.patient,
+        new RemovedCopy(removed.team, minVersion),
+        (earlier, later) -> earlier.minVersion > later.minVersion ? earlier : later);
+    for (Team team : getCache().teams.values()) {
+      raiseMinVersion(team.copies.get(removed.patient), minVersion);
+      raiseMinVersion(team.partialStates.get(removed.patient), minVersion);
+    }
+  }
+
+  /** Makes {@code copy} remember {@code minVersion}, and that of another team's removed copy. */
+  private void markArrivedCopy(PatientCopy copy, long minVersion) {
+    raiseMinVersion(copy, minVersion);
+    RemovedCopy removed = removedCopies.get(copy.patient);
+    if (removed != null) {
+      if (!removed.team.equals(copy.team)) {
+        raiseMinVersion(copy, removed.minVersion);
       }
+      runAfterCommit(() -> removedCopies.remove(copy.patient, removed));
+    }
+  }
+
+  private void raiseMinVersion(@Nullable PatientCopy copy, long minVersion) {
+    if (copy != null && copy.getMinVersion() < minVersion) {
+      copy.raiseMinVersion(minVersion);
+      getCache().dirtyCopies.add(copy);
+      runAfterCommit(() -> hasNewOutdatedCopy = true);
     }
   }
 

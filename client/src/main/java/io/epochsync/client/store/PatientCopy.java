@@ -79,6 +79,10 @@ public final class PatientCopy {
     return isOutdated ? Math.max(version, throughVersion) : version;
   }
 
+  boolean isBelowMinVersion() {
+    return version < getMinVersion();
+  }
+
   void raiseMinVersion(long minVersion) {
     throughVersion = Math.max(throughVersion, minVersion);
     isOutdated = true;

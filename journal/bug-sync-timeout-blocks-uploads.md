@@ -1,0 +1,12 @@
+# With a sync's timeout on a slow uplink, the Java client pushed nothing
+
+An independent tester (a model) found it. At 32 kbit/s, four syncs of one minute each began the same upload: a photo of 600 KB before another patient's note, or 250 notes in one batch.
+
+**Cause.** A push that the timeout cancelled neither shrank the batch nor deferred its patient. Every fast response doubled the limit, so three tiny pushes raised it to 512 KiB.
+
+**Fix.** Such a cancellation counts as a failure of that size, and only a full batch doubles the limit. A sync pushes other patients' writes before a write above 64 KiB, so a client that is opened for each sync
+gets them through too. The TypeScript client already had separate pushes for large writes.
+
+**Test.** `RequestFailureTest`: `timeoutOfSyncShrinksPageAndBatch`, `syncPushesOtherPatientsBeforeLargeWrite` and `batchGrowsOnlyAfterFullOne`.
+
+**Cost.** The first large upload after small ones takes up to three more requests.
