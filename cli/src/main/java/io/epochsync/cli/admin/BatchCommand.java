@@ -1,5 +1,6 @@
 package io.epochsync.cli.admin;
 
+import static java.net.HttpURLConnection.HTTP_BAD_REQUEST;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -7,6 +8,7 @@ import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.epochsync.server.api.BatchOrder;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
@@ -19,7 +21,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** The {@code admin batch} command. Requests are sequential, which keeps each target's order. */
+/** The {@code admin batch} command. Its requests are sequential. */
 @Command(
     name = "batch",
     description = "Run team, member, assignment and purge calls from a JSON Lines file.")
@@ -36,8 +38,13 @@ final class BatchCommand extends AdminSubcommand implements Callable<Integer> {
   private boolean isDryRun;
 
   /** One line. Binding it here keeps a misspelled member from failing its whole batch. */
-  record Call(@Nullable String method, @Nullable String path, @Nullable ObjectNode body) {}
+  record Call(@Nullable String method, @Nullable String path, @Nullable ObjectNode body) {
+    private byte[] encodeBody() throws IOException {
+      return body == null ? new byte[0] : Json.MAPPER.writeValueAsBytes(body);
+    }
+  }
 
+  private final BatchOrder order = new BatchOrder();
   private long succeededCount;
   private long unchangedCount;
 
@@ -69,8 +76,15 @@ final class BatchCommand extends AdminSubcommand implements Callable<Integer> {
         Call call = CALL_READER.readValue(line.content());
         if (call == null || call.method() == null || call.path() == null) {
           errors.report(line.number(), "method and path are required");
+          recordMalformedLine(line);
         } else if (!isDryRun) {
-          callsByLine.put(line.number(), call);
+          if (order.admitCall(call.method(), call.path(), call.encodeBody())) {
+            callsByLine.put(line.number(), call);
+          } else {
+            errors.report(
+                line.number(),
+                "the call was not sent, because an earlier call for its user, patient or team failed");
+          }
         } else if (call.path().equals(PURGE_PATH)) {
           callsByLine.put(
               line.number(), new Call(call.method(), PURGE_PATH + "/dry-run", call.body()));
@@ -81,9 +95,20 @@ final class BatchCommand extends AdminSubcommand implements Callable<Integer> {
         errors.report(
             line.number(),
             "expected one JSON object with only the members method, path and body, and no repeated member");
+        recordMalformedLine(line);
       }
     }
     return callsByLine;
+  }
+
+  /** A malformed line with the path of a legal hold can be meant to place it. */
+  private void recordMalformedLine(JsonLinesReader.Line line) throws IOException {
+    try {
+      String path = Json.MAPPER.readTree(line.content()).path("path").asText();
+      order.recordFailure("PUT", path, new byte[0], HTTP_BAD_REQUEST);
+    } catch (JsonProcessingException _) {
+      // The line has no target, and its error is reported.
+    }
   }
 
   private void sendCalls(Map<Long, Call> callsByLine, LineErrors errors) throws IOException {
@@ -95,9 +120,13 @@ final class BatchCommand extends AdminSubcommand implements Callable<Integer> {
     for (Map.Entry<Long, Call> entry : callsByLine.entrySet()) {
       long lineNumber = entry.getKey();
       JsonNode response = responses.path(index++);
-      if (response.path("status").asInt() == 200) {
-        checkResult(lineNumber, entry.getValue(), response.path("body"), errors);
+      Call call = entry.getValue();
+      int status = response.path("status").asInt();
+      if (status == 200) {
+        checkResult(lineNumber, call, response.path("body"), errors);
       } else {
+        order.recordFailure(
+            requireNonNull(call.method()), requireNonNull(call.path()), call.encodeBody(), status);
         errors.report(
             lineNumber,
             "HTTP " + response.path("status") + ": " + response.at("/body/detail").asText());

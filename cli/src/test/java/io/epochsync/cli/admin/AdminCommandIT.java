@@ -5,18 +5,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.epochsync.cli.LocalCluster;
 import io.epochsync.cli.LocalClusterOptions;
+import io.epochsync.server.auth.SharedSecret;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.UUID;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs the commands against server processes. JavaClientIT covers those that need a tablet. */
@@ -74,6 +78,38 @@ final class AdminCommandIT {
     assertThat(admin.runUnsuccessfully("batch", file))
         .contains(file + ":2: expected", file + ":3: HTTP 404");
     assertThat(admin.runSuccessfully("patient show p3")).contains("teams: east");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          admin       | 'body':{'refrence':'7'} | 0
+          admin       | 'body':{'refrence':'7'} | 2500
+          admin       | 'bdy':{}                | 0
+          admin:purge | 'body':{}               | 0
+          admin:purge | 'body':{}               | 2500
+          """)
+  void batchPurgesNothingAfterARefusedLegalHold(String scope, String member, int distance)
+      throws IOException {
+    String patient = UUID.randomUUID().toString();
+    admin.runSuccessfully("patient assign " + patient + " north");
+    Path file =
+        writeLines(
+            "{'method':'PUT','path':'/v1/admin/patients/%s/legal-hold',%s}\n"
+                    .formatted(patient, member)
+                + "{}\n".repeat(distance)
+                + "{'method':'POST','path':'/v1/admin/purges','body':{'scope':'patient','patient':'%s'}}"
+                    .formatted(patient));
+    String token =
+        SharedSecret.read(directory.resolve(LocalCluster.SECRET_FILE))
+            .createAdminToken("operator", scope, Instant.now().plusSeconds(3600));
+
+    assertThat(admin.runUnsuccessfully("batch --token-file", writeLines(token), file))
+        .contains(file + ":1: ", file + ":" + (distance + 2) + ": ");
+    assertThat(admin.runSuccessfully("patient show", patient)).contains("teams: north");
   }
 
   @Test

@@ -30,6 +30,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Tests the commands against a stub server that fails at chosen points. */
@@ -265,6 +266,47 @@ final class AdminCommandTest {
                 .replace('\'', '"'));
 
     assertThat(admin.runUnsuccessfully("batch", file)).contains("in.jsonl:1:", "repeated member");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          patients/p1/legal-hold | POST   | purges                  | {"scope":"patient","patient":"p1"}
+          teams/north/members/a  | DELETE | teams/south/members/%61 | {}
+          teams/north            | PUT    | patients/p1/teams       | {"teams":["north"]}
+          """)
+  void batchSendsNoCallThatFollowsAnUnfinishedOneOfAnEarlierRequest(
+      String failingPath, String method, String path, String body) throws IOException {
+    List<String> sentPaths = new CopyOnWriteArrayList<>();
+    server.createContext(
+        "/v1/admin/batch",
+        exchange -> {
+          ObjectNode document = Json.MAPPER.createObjectNode();
+          for (String sent :
+              Json.MAPPER.readTree(exchange.getRequestBody()).findValuesAsText("path")) {
+            document
+                .withArray("responses")
+                .addObject()
+                .put("status", sentPaths.isEmpty() ? 503 : 200);
+            sentPaths.add(sent);
+          }
+          sendResponse(exchange, 200, document.toString());
+        });
+    String format = "{\"method\":\"%s\",\"path\":\"/v1/admin/%s\",\"body\":%s}\n";
+    String unrelated = format.formatted("DELETE", "teams/south/members/b", "{}");
+    Path file =
+        Files.writeString(
+            directory.resolve("in.jsonl"),
+            format.formatted("PUT", failingPath, "{}")
+                + unrelated.repeat(3000)
+                + format.formatted(method, path, body)
+                + unrelated);
+
+    assertThat(admin.runUnsuccessfully("batch", file))
+        .contains("in.jsonl:1: HTTP 503", "in.jsonl:3002: the call was not sent");
+    assertThat(sentPaths.size()).isEqualTo(3002);
   }
 
   @Test

@@ -1,6 +1,7 @@
 package io.epochsync.server.api;
 
 import static java.net.HttpURLConnection.HTTP_INTERNAL_ERROR;
+import static java.net.HttpURLConnection.HTTP_OK;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -89,19 +90,21 @@ final class Batch {
       try {
         Router.Match match =
             router.findRoute(element.getString("method"), element.getString("path"));
-        match.route().authorize(requireNonNull(request.principal()));
-        batch.addCall(
-            new Call(
-                index,
-                new Request(
-                    match,
-                    request.principal(),
-                    "",
-                    "",
-                    null,
-                    element.getJson("body"),
-                    request.getCall().createPart(index),
-                    request.isAbandoned())));
+        Request part =
+            new Request(
+                match,
+                request.principal(),
+                "",
+                "",
+                null,
+                element.getJson("body"),
+                request.getCall().createPart(index),
+                request.isAbandoned());
+        // The refusal of a legal hold must stop the sequence of its patient, so it occurs there.
+        if (!placesLegalHold(part)) {
+          match.route().authorize(requireNonNull(request.principal()));
+        }
+        batch.addCall(new Call(index, part));
       } catch (ApiException error) {
         batch.responses[index] =
             Response.createProblem(
@@ -163,7 +166,7 @@ final class Batch {
         .thenAcceptAsync(
             response -> {
               responses[call.index] = limitResponse(response);
-              if (isUnfinished(response)) {
+              if (isUnfinished(response) || isFailedLegalHold(call.request, response)) {
                 if (AccessRoutes.findTarget(call.request) == null) {
                   hasUnfinishedTeamCreation = true;
                 }
@@ -177,6 +180,11 @@ final class Batch {
   /** A refusal is stored before a successor runs, so that no repeat runs the two in reverse. */
   private CompletableFuture<Response> runCall(Call call, boolean hasSuccessor) {
     Request request = call.request;
+    Principal principal = requireNonNull(request.principal());
+    // A token that has the scope and has expired since the start must get 503, and not 401.
+    if (placesLegalHold(request) && !principal.permissions().contains(Permission.LEGAL_HOLD)) {
+      request.match().route().authorize(principal);
+    }
     return invokeHandler(request)
         .thenComposeAsync(
             response -> {
@@ -186,10 +194,7 @@ final class Batch {
                     ErrorCode.UNAVAILABLE,
                     "the call was not run, because it may need a team whose creation has not finished");
               }
-              boolean dependsOnState =
-                  status == ErrorCode.NOT_FOUND.getHttpStatus()
-                      || status == ErrorCode.CONFLICT.getHttpStatus();
-              if (!dependsOnState || !hasSuccessor || !hasResultInDirectory(request)) {
+              if (!dependsOnState(status) || !hasSuccessor || !hasResultInDirectory(request)) {
                 return completedFuture(response);
               }
               return service
@@ -220,6 +225,23 @@ final class Batch {
         .exceptionally(Response::createProblem);
   }
 
+  static boolean dependsOnState(int status) {
+    return status == ErrorCode.NOT_FOUND.getHttpStatus()
+        || status == ErrorCode.CONFLICT.getHttpStatus();
+  }
+
+  static boolean placesLegalHold(Request request) {
+    Route route = request.match().route();
+    return route.method().equals("PUT") && route.segments().getLast().equals("legal-hold");
+  }
+
+  /** Returns whether a later purge could erase data that {@code request} was to protect. */
+  private static boolean isFailedLegalHold(Request request, Response response) {
+    return placesLegalHold(request)
+        && response.status() != HTTP_OK
+        && !dependsOnState(response.status());
+  }
+
   /** A held write itself remembers the decisions on it. */
   private static boolean hasResultInDirectory(Request request) {
     Route route = request.match().route();
@@ -241,7 +263,7 @@ final class Batch {
             ? failure
             : Response.createProblem(
                 new ApiException(
-                    ErrorCode.UNAVAILABLE,
+                    isUnfinished(failure) ? ErrorCode.UNAVAILABLE : ErrorCode.CONFLICT,
                     "the call was not run, because an earlier call for its user or patient got status "
                         + failure.status()));
     sequence.forEach(call -> responses[call.index] = skipped);
