@@ -9,6 +9,7 @@ import io.epochsync.backup.archive.Archive;
 import io.epochsync.backup.archive.BackupKey;
 import io.epochsync.backup.archive.BackupState;
 import io.epochsync.backup.archive.FileStore;
+import io.epochsync.backup.archive.RetainedVersionsException;
 import io.epochsync.backup.archive.Tasks;
 import io.epochsync.backup.restore.Restorer;
 import io.epochsync.backup.writer.BackupRunner;
@@ -39,6 +40,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -349,6 +351,39 @@ final class BackupTest {
     runOnce(DAY);
 
     assertThat(source.report.target()).startsWith(directory.toString()).isNotEqualTo(name);
+  }
+
+  @Test
+  void reportsAnExpiredBackupUntilItsOldVersionsAreDeleted() throws Exception {
+    runOnce(Duration.ZERO);
+    long startedMillis = readNewestState().startedMillis();
+    AtomicBoolean isLocked = new AtomicBoolean(true);
+    AtomicInteger refusalCount = new AtomicInteger();
+    Archive versioned =
+        interceptFiles(
+            (method, name) -> {
+              if (method.equals("deleteOldVersions") && isLocked.get()) {
+                refusalCount.incrementAndGet();
+                throw new RetainedVersionsException(name, new IOException("access denied"));
+              }
+            });
+    Callable<Boolean> isReported =
+        () ->
+            source.report.backups().stream()
+                .anyMatch(backup -> backup.startedMillis() <= startedMillis + 1);
+
+    createRunner(versioned, DAY, false).run();
+    assertThat(isReported.call()).isTrue();
+
+    interval = Duration.ofMillis(500);
+    interruptRunAfter(
+        createRunner(versioned, Duration.ZERO, true),
+        () -> {
+          Conditions.waitUntil("the restarted run retries", () -> refusalCount.get() > 3);
+          assertThat(isReported.call()).isTrue();
+          isLocked.set(false);
+          return () -> !isReported.call();
+        });
   }
 
   @Test

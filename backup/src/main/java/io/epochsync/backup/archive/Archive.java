@@ -74,6 +74,13 @@ public record Archive(FileStore store, BackupKey key) implements AutoCloseable {
     return store.listDirectories().stream().filter(ID_PATTERN.asMatchPredicate()).sorted().toList();
   }
 
+  /** Returns the IDs of the backups, and of deleted ones of which the store has old versions. */
+  public List<String> listIdsWithOldVersions() throws IOException {
+    return store.listDirectoriesWithOldVersions().stream()
+        .filter(ID_PATTERN.asMatchPredicate())
+        .toList();
+  }
+
   /** Returns the newest state, or null if the backup has no segment yet or is being deleted. */
   public @Nullable BackupState readState(String id) throws IOException {
     if (store.readFile(id + "/" + DELETION_FILE) != null) {
@@ -180,10 +187,21 @@ public record Archive(FileStore store, BackupKey key) implements AutoCloseable {
     writeHead(state.id(), state.segmentCount());
   }
 
+  /**
+   * After a {@link RetainedVersionsException}, the ID stays listed, and the call can be repeated.
+   */
   public void deleteBackup(String id) throws IOException {
-    store.replaceFile(id + "/" + DELETION_FILE, new byte[0]);
+    if (!hasDeletionFile(id)) {
+      store.replaceFile(id + "/" + DELETION_FILE, new byte[0]);
+    }
     store.deleteFiles(id, Lists.subtract(store.listFiles(id), List.of(DELETION_FILE)));
+    store.deleteOldVersions(id);
     store.deleteFiles(id, List.of(DELETION_FILE));
+    store.deleteOldVersions(id);
+  }
+
+  public boolean hasDeletionFile(String id) throws IOException {
+    return store.hasFile(id + "/" + DELETION_FILE);
   }
 
   @Override
@@ -193,7 +211,7 @@ public record Archive(FileStore store, BackupKey key) implements AutoCloseable {
 
   /** Returns whether the deletion of the backup has started or ended. */
   private boolean isDeleted(String id) throws IOException {
-    return store.hasFile(id + "/" + DELETION_FILE) || store.listFiles(id).isEmpty();
+    return hasDeletionFile(id) || store.listFiles(id).isEmpty();
   }
 
   private void requireSegment(String id, int index) throws IOException {

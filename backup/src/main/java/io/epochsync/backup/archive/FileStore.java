@@ -52,6 +52,19 @@ public interface FileStore extends AutoCloseable {
   /** Deletes {@code files}, each if it exists. A directory ends with its last file. */
   void deleteFiles(String directory, List<String> files) throws IOException;
 
+  /** Returns the directories that have files, or old versions of deleted files. */
+  default List<String> listDirectoriesWithOldVersions() throws IOException {
+    return listDirectories();
+  }
+
+  /**
+   * Deletes what a store with versioning keeps of the replaced and deleted files in {@code
+   * directory}.
+   *
+   * @throws RetainedVersionsException if the store refuses, so that content can remain
+   */
+  default void deleteOldVersions(String directory) throws IOException {}
+
   @Override
   default void close() {}
 }

@@ -38,6 +38,17 @@ final class LockCheckingStore implements FileStore {
   }
 
   @Override
+  public void deleteOldVersions(String directory) throws IOException {
+    lock.requireHeld();
+    store.deleteOldVersions(directory);
+  }
+
+  @Override
+  public List<String> listDirectoriesWithOldVersions() throws IOException {
+    return store.listDirectoriesWithOldVersions();
+  }
+
+  @Override
   public String getLocation() {
     return store.getLocation();
   }

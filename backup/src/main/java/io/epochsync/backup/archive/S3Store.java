@@ -5,6 +5,8 @@ import java.nio.file.FileAlreadyExistsException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
@@ -14,7 +16,11 @@ import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
 import software.amazon.awssdk.services.s3.model.CommonPrefix;
+import software.amazon.awssdk.services.s3.model.DeleteMarkerEntry;
+import software.amazon.awssdk.services.s3.model.DeleteObjectResponse;
+import software.amazon.awssdk.services.s3.model.ListObjectVersionsResponse;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.ObjectVersion;
 import software.amazon.awssdk.services.s3.model.PutObjectRequest;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.S3Object;
@@ -22,11 +28,15 @@ import software.amazon.awssdk.services.s3.model.S3Object;
 /**
  * A {@link FileStore} in an S3-compatible bucket. The SDK finds the endpoint, the region and the
  * credentials in its usual variables and files.
+ *
+ * @param hasVersions whether a deletion has shown that the bucket keeps old versions
  */
-record S3Store(S3Client client, String bucket, String prefix) implements FileStore {
+record S3Store(S3Client client, String bucket, String prefix, AtomicBoolean hasVersions)
+    implements FileStore {
   static final String SCHEME = "s3://";
 
   private static final int PRECONDITION_FAILED = 412;
+  private static final int NOT_IMPLEMENTED = 501;
   private static final Duration LEASE_TIMEOUT = Duration.ofSeconds(10);
 
   static FileStore open(String target, S3ClientBuilder builder) throws IOException {
@@ -48,7 +58,8 @@ record S3Store(S3Client client, String bucket, String prefix) implements FileSto
                       : RequestChecksumCalculation.WHEN_SUPPORTED)
               .build();
       return new LockCheckingStore(
-          new S3Store(client, parts[0], parts.length == 1 ? "" : parts[1] + "/"));
+          new S3Store(
+              client, parts[0], parts.length == 1 ? "" : parts[1] + "/", new AtomicBoolean()));
     } catch (SdkException e) {
       throw new IOException("cannot open " + target + ": " + e.getMessage(), e);
     }
@@ -118,9 +129,25 @@ record S3Store(S3Client client, String bucket, String prefix) implements FileSto
                 .listObjectsV2Paginator(list -> list.bucket(bucket).prefix(prefix).delimiter("/"))
                 .commonPrefixes()
                 .stream()
-                .map(CommonPrefix::prefix)
-                .map(name -> name.substring(prefix.length(), name.length() - 1))
+                .map(this::getDirectoryName)
                 .toList());
+  }
+
+  @Override
+  public List<String> listDirectoriesWithOldVersions() throws IOException {
+    try {
+      return client
+          .listObjectVersionsPaginator(list -> list.bucket(bucket).prefix(prefix).delimiter("/"))
+          .commonPrefixes()
+          .stream()
+          .map(this::getDirectoryName)
+          .toList();
+    } catch (SdkException e) {
+      if (isRefusal(e)) {
+        return listDirectories();
+      }
+      throw describeFailure("", e);
+    }
   }
 
   @Override
@@ -142,13 +169,79 @@ record S3Store(S3Client client, String bucket, String prefix) implements FileSto
   public void deleteFiles(String directory, List<String> files) throws IOException {
     for (String file : files) {
       String name = directory + "/" + file;
-      runCall(name, () -> client.deleteObject(delete -> delete.bucket(bucket).key(prefix + name)));
+      DeleteObjectResponse response =
+          runCall(
+              name, () -> client.deleteObject(delete -> delete.bucket(bucket).key(prefix + name)));
+      if (Boolean.TRUE.equals(response.deleteMarker())) {
+        hasVersions.set(true);
+      }
+    }
+  }
+
+  @Override
+  public void deleteOldVersions(String directory) throws IOException {
+    try {
+      // A delete marker that went first would make the version below it current again.
+      visitVersionPages(directory, page -> page.versions().forEach(this::deleteOldVersion));
+      visitVersionPages(directory, page -> page.deleteMarkers().forEach(this::deleteMarker));
+    } catch (SdkException e) {
+      if (!isRefusal(e)) {
+        throw describeFailure(directory, e);
+      }
+      if (hasVersions.get()) {
+        throw new RetainedVersionsException(getLocation() + directory, e);
+      }
     }
   }
 
   @Override
   public void close() {
     client.close();
+  }
+
+  /** Reads one page ahead, because a listing continues at the last version of the previous page. */
+  private void visitVersionPages(String directory, Consumer<ListObjectVersionsResponse> visitor) {
+    ListObjectVersionsResponse previous = ListObjectVersionsResponse.builder().build();
+    for (ListObjectVersionsResponse page :
+        client.listObjectVersionsPaginator(
+            list -> list.bucket(bucket).prefix(prefix + directory + "/"))) {
+      visitor.accept(previous);
+      previous = page;
+    }
+    visitor.accept(previous);
+  }
+
+  private void deleteOldVersion(ObjectVersion version) {
+    if (!Boolean.TRUE.equals(version.isLatest())) {
+      hasVersions.set(true);
+      deleteVersion(version.key(), version.versionId(), version.size() > 0);
+    }
+  }
+
+  private void deleteMarker(DeleteMarkerEntry marker) {
+    deleteVersion(marker.key(), marker.versionId(), false);
+  }
+
+  /** Ignores a refusal unless the version {@code hasContent}. */
+  private void deleteVersion(String key, String versionId, boolean hasContent) {
+    try {
+      client.deleteObject(delete -> delete.bucket(bucket).key(key).versionId(versionId));
+    } catch (S3Exception e) {
+      if (hasContent || !isRefusal(e)) {
+        throw e;
+      }
+    }
+  }
+
+  /** Returns whether the server denies or lacks the call, in contrast to a transient failure. */
+  private static boolean isRefusal(SdkException failure) {
+    return failure instanceof S3Exception response
+        && (response.statusCode() / 100 == 4 || response.statusCode() == NOT_IMPLEMENTED)
+        && !response.isThrottlingException();
+  }
+
+  private String getDirectoryName(CommonPrefix directory) {
+    return directory.prefix().substring(prefix.length(), directory.prefix().length() - 1);
   }
 
   private PutObjectRequest.Builder startPut(String name) {

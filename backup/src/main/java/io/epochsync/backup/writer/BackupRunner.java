@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.epochsync.backup.archive.Archive;
 import io.epochsync.backup.archive.BackupState;
 import io.epochsync.backup.archive.DamagedBackupException;
+import io.epochsync.backup.archive.RetainedVersionsException;
 import io.epochsync.backup.archive.Tasks;
 import io.epochsync.backup.archive.WriterLock;
 import io.epochsync.core.export.BackupCatalog;
@@ -33,6 +34,9 @@ import org.jspecify.annotations.Nullable;
 public final class BackupRunner {
   private static final long STEP_MILLIS = 100;
   private static final long CLOCK_READ_INTERVAL_MILLIS = 10_000;
+  private static final int MAX_REPORTED_UNUSABLE_COUNT = 1_000;
+  private static final int CONCURRENT_DELETION_COUNT = 4;
+  private static final long MAX_DELETION_RETRY_MILLIS = Duration.ofMinutes(10).toMillis();
 
   private final Archive archive;
   private final ExportSource source;
@@ -44,11 +48,19 @@ public final class BackupRunner {
   /** The tasks of replaced backups, which can still be writing a segment. */
   private final Map<String, Future<?>> stoppedWriters = new HashMap<>();
 
-  /** The backups whose files are being deleted, or cannot be read. They are still reported. */
+  /**
+   * The backups whose files are being deleted, cannot be read, or exist only as old versions. They
+   * are still reported.
+   */
   private final NavigableMap<String, BackupCatalog.Backup> unusableBackups =
       new ConcurrentSkipListMap<>();
 
-  private final Map<String, Future<?>> deletions = new HashMap<>();
+  /** A task's result is false if the store retains old versions of the backup's files. */
+  private final Map<String, Future<Boolean>> deletions = new HashMap<>();
+
+  private final Map<String, Long> deletionRetryMillisById = new HashMap<>();
+  private final ExecutorService deletionThreads =
+      Executors.newFixedThreadPool(CONCURRENT_DELETION_COUNT);
   private final ExecutorService threads = Executors.newCachedThreadPool();
   private BackupCatalog.@Nullable Report lastReport;
 
@@ -80,7 +92,8 @@ public final class BackupRunner {
   /** Runs until the thread is interrupted, a failure is permanent, or the policy ends it. */
   public void run() throws IOException {
     try (WriterLock lock = archive.store().lockForWriting();
-        threads) {
+        threads;
+        deletionThreads) {
       try {
         readClock();
         loadBackups();
@@ -95,6 +108,7 @@ public final class BackupRunner {
         }
       } finally {
         threads.shutdownNow();
+        deletionThreads.shutdownNow();
       }
     }
   }
@@ -125,15 +139,16 @@ public final class BackupRunner {
     for (String id : archive.listIds()) {
       try {
         BackupState state = archive.readState(id);
-        if (state == null) {
-          archive.deleteBackup(id);
-        } else {
+        if (state != null) {
           backups.put(id, state);
+        } else if (archive.hasDeletionFile(id)) {
+          deleteBackup(id);
+        } else {
+          archive.store().deleteFiles(id, archive.store().listFiles(id));
         }
       } catch (DamagedBackupException e) {
         log.accept("Backup " + id + " cannot be used: " + e.getMessage());
-        long startedMillis = Archive.parseStartMillis(id);
-        unusableBackups.put(id, describeNewBackup(startedMillis));
+        addUnusableBackup(id);
         damage = e;
       }
     }
@@ -142,8 +157,16 @@ public final class BackupRunner {
       throw damage;
     }
     checkCluster(source.readManifest());
+    // Until they expire, the versions of a backup that was deleted by mistake can be recovered.
+    archive.listIdsWithOldVersions().stream()
+        .filter(id -> !backups.containsKey(id))
+        .forEach(this::addUnusableBackup);
     targetName =
         BackupCatalog.formatTarget(archive.store().getLocation(), archive.readOrCreateTargetId());
+  }
+
+  private void addUnusableBackup(String id) {
+    unusableBackups.put(id, describeNewBackup(Archive.parseStartMillis(id)));
   }
 
   private void resumeBackups() throws IOException {
@@ -272,9 +295,14 @@ public final class BackupRunner {
   private boolean hasExpiredBackup(String newestComplete, long nowMillis) {
     return Stream.concat(
             backups.headMap(newestComplete).values().stream().map(BackupState::expiresMillis),
-            unusableBackups.headMap(newestComplete).values().stream()
-                .map(BackupCatalog.Backup::expiresMillis))
+            unusableBackups.headMap(newestComplete).keySet().stream().map(this::getDeletionMillis))
         .anyMatch(expiresMillis -> expiresMillis <= nowMillis);
+  }
+
+  /** Returns when the next attempt to delete the unusable backup {@code id} is due. */
+  private long getDeletionMillis(String id) {
+    return deletionRetryMillisById.getOrDefault(
+        id, requireNonNull(unusableBackups.get(id)).expiresMillis());
   }
 
   /**
@@ -302,34 +330,47 @@ public final class BackupRunner {
             state.id(), new BackupCatalog.Backup(findStartMillis(state), state.expiresMillis()));
       }
     }
-    unusableBackups
-        .headMap(newestComplete)
-        .forEach(
-            (id, backup) -> {
-              if (backup.expiresMillis() <= nowMillis) {
-                deletions.computeIfAbsent(id, this::startDeletion);
-              }
-            });
+    for (String id : unusableBackups.headMap(newestComplete).keySet()) {
+      if (getDeletionMillis(id) <= nowMillis) {
+        deletions.computeIfAbsent(id, this::startDeletion);
+      }
+    }
   }
 
-  private Future<?> startDeletion(String id) {
+  private Future<Boolean> startDeletion(String id) {
     Future<?> writer = stoppedWriters.remove(id);
-    return threads.submit(
+    return deletionThreads.submit(
         () -> {
           if (writer != null) {
             Tasks.awaitResult(writer);
           }
-          archive.deleteBackup(id);
-          return true;
+          return deleteBackup(id);
         });
+  }
+
+  /** Returns false if old versions remain. That must not end the run, which takes new backups. */
+  private boolean deleteBackup(String id) throws IOException {
+    try {
+      archive.deleteBackup(id);
+      return true;
+    } catch (RetainedVersionsException e) {
+      log.accept("Backup " + id + " still counts for backupsExpireAt: " + e.getMessage());
+      return false;
+    }
   }
 
   private void collectDeletions(boolean mustWait) throws IOException {
     for (String id : List.copyOf(deletions.keySet())) {
       if (mustWait || requireNonNull(deletions.get(id)).isDone()) {
-        Tasks.awaitResult(requireNonNull(deletions.remove(id)));
-        unusableBackups.remove(id);
-        log.accept("Backup " + id + " has expired and is deleted");
+        if (Tasks.awaitResult(requireNonNull(deletions.remove(id)))) {
+          unusableBackups.remove(id);
+          deletionRetryMillisById.remove(id);
+          log.accept("Backup " + id + " has expired and is deleted");
+        } else {
+          deletionRetryMillisById.put(
+              id,
+              getTimeMillis() + Math.min(policy.interval.toMillis(), MAX_DELETION_RETRY_MILLIS));
+        }
       }
     }
   }
@@ -347,12 +388,28 @@ public final class BackupRunner {
                 : requireNonNull(backups.get(newestComplete)).getArchivedMillis(),
             Stream.concat(
                     backups.values().stream().flatMap(this::describeBackup),
-                    unusableBackups.values().stream())
+                    describeUnusableBackups())
                 .toList());
     if (!report.equals(lastReport)) {
       source.reportBackups(report);
       lastReport = report;
     }
+  }
+
+  /** Merges the oldest ones, whose number a bucket that retains versions does not limit. */
+  private Stream<BackupCatalog.Backup> describeUnusableBackups() {
+    List<BackupCatalog.Backup> all = List.copyOf(unusableBackups.values());
+    int mergedCount = Math.max(0, all.size() - MAX_REPORTED_UNUSABLE_COUNT);
+    return Stream.concat(
+        all.stream()
+            .limit(mergedCount)
+            .reduce(
+                (first, second) ->
+                    new BackupCatalog.Backup(
+                        Math.min(first.startedMillis(), second.startedMillis()),
+                        Math.max(first.expiresMillis(), second.expiresMillis())))
+            .stream(),
+        all.stream().skip(mergedCount));
   }
 
   private @Nullable String findNewestComplete() {

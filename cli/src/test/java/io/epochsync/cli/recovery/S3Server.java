@@ -11,6 +11,10 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
+import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.s3.S3Client;
 
 /** A MinIO process on loopback, with the empty bucket {@code backups}. */
 final class S3Server implements AutoCloseable {
@@ -71,6 +75,16 @@ final class S3Server implements AutoCloseable {
         "AWS_EC2_METADATA_DISABLED", "true",
         "AWS_CONFIG_FILE", "/dev/null",
         "AWS_SHARED_CREDENTIALS_FILE", "/dev/null");
+  }
+
+  S3Client createClient() {
+    return S3Client.builder()
+        .httpClientBuilder(UrlConnectionHttpClient.builder())
+        .endpointOverride(URI.create("http://" + address))
+        .forcePathStyle(true)
+        .region(Region.US_EAST_1)
+        .credentialsProvider(() -> AwsBasicCredentials.create(USER, password))
+        .build();
   }
 
   @Override
