@@ -5,20 +5,16 @@ export names it first. The command's --url lists only the two other nodes. The c
 """
 
 import functools
-import http.client
-import json
 import os
-import ssl
 import subprocess
 import time
 
 from checks import assert_true, log_message, run_scenarios
-from cluster import BASE_PORT, CASE_DIRECTORY, CONNECTION_ERRORS, DISTRIBUTION, HOST, Cluster, create_mutation
+from cluster import CASE_DIRECTORY, DISTRIBUTION, HOST, create_mutation
+from tls_cluster import AUTHORITY_FILE, TLS_DIRECTORY, TlsCluster
 
 NODE = 2
 OTHER_NODES = [0, 1]
-TLS_DIRECTORY = CASE_DIRECTORY / "tls"
-AUTHORITY_FILE = TLS_DIRECTORY / "authority.pem"
 OPENSSL_CONFIG = f"""
 [ca]
 default_ca = authority
@@ -36,35 +32,6 @@ commonName = supplied
 subjectAltName = IP:{HOST}
 extendedKeyUsage = serverAuth,clientAuth
 """
-
-
-class TlsCluster(Cluster):
-    def get_url(self, node):
-        return f"https://{HOST}:{BASE_PORT + node}"
-
-    def write_config(self, node, is_spare=False):
-        super().write_config(node, is_spare)
-        path = self.get_node_directory(node) / "node.yaml"
-        tls = {
-            "certificateFile": str(TLS_DIRECTORY / f"node{node}.pem"),
-            "keyFile": str(TLS_DIRECTORY / f"node{node}-key.pem"),
-            "authorityFile": str(AUTHORITY_FILE),
-        }
-        path.write_text(json.dumps(json.loads(path.read_text()) | {"tls": tls}))
-
-    def send_request(self, node, method, path, body=None, token=None, timeout=10):
-        context = ssl.create_default_context(cafile=AUTHORITY_FILE)
-        connection = http.client.HTTPSConnection(HOST, BASE_PORT + node, timeout=timeout, context=context)
-        try:
-            headers = {"Authorization": "Bearer " + (token or self.admin_token)}
-            connection.request(method, path, None if body is None else json.dumps(body), headers)
-            response = connection.getresponse()
-            content = response.read()
-            return response.status, json.loads(content) if content[:1] == b"{" else content.decode()
-        except CONNECTION_ERRORS as error:
-            return 0, {"detail": repr(error)}
-        finally:
-            connection.close()
 
 
 def run_command(*arguments, **variables):

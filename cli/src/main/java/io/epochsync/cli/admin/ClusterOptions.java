@@ -9,7 +9,6 @@ import io.epochsync.server.config.ConfigLoader;
 import io.epochsync.server.config.NodeConfig;
 import io.epochsync.server.tls.TestAuthority;
 import java.io.IOException;
-import java.io.InputStream;
 import java.net.http.HttpClient;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -147,9 +146,8 @@ final class ClusterOptions implements AutoCloseable {
             .version(HttpClient.Version.HTTP_1_1)
             .connectTimeout(Duration.ofSeconds(5));
     if (authority != null) {
-      try (InputStream pem = Files.newInputStream(authority)) {
-        builder.sslContext(
-            TrustStores.createSslContext(TrustStores.createTrustManager(TrustStores.readPem(pem))));
+      try {
+        builder.sslContext(TrustStores.createSslContext(new AuthorityFileTrustManager(authority)));
       } catch (GeneralSecurityException e) {
         throw new IOException(authority + " has no usable certificate: " + e.getMessage(), e);
       }
