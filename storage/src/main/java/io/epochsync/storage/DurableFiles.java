@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
@@ -21,9 +22,17 @@ public final class DurableFiles {
     return directory;
   }
 
-  /** Syncs the creation, replacement or deletion of {@code file}. */
+  /** Syncs the creation or replacement of {@code file}. */
   public static void syncEntry(Path file) throws IOException {
-    syncDirectory(getParent(file));
+    try {
+      syncDirectory(getParent(file));
+    } catch (AccessDeniedException _) {
+      // A directory without read permission cannot be opened. Journaling file systems, such as ext4
+      // and XFS, commit an entry with the inode that it names.
+      try (FileChannel channel = FileChannel.open(file)) {
+        channel.force(true);
+      }
+    }
   }
 
   public static void syncDirectory(Path directory) throws IOException {
