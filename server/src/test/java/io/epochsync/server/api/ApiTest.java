@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.epochsync.core.model.FeatureLevel;
+import io.epochsync.core.testing.Conditions;
 import io.epochsync.protocol.Event;
 import io.epochsync.protocol.Frame;
 import io.epochsync.protocol.FrameCodec;
@@ -298,6 +299,9 @@ class ApiTest {
                 name ->
                     !name.startsWith("epochsync_certificate") && !name.startsWith("jvm_gc_pause"))
             .toList();
+    Conditions.waitUntil(
+        "the held writes are counted",
+        () -> node.sendRequest("GET /metrics", "", null).body().contains("epochsync_held_writes"));
     assertThat(node.sendRequest("GET /metrics", "", null).body()).contains(names);
   }
 }
