@@ -751,6 +751,7 @@ paths:
           content:
             application/json: {schema: {$ref: "#/components/schemas/ExportPage"}}
             application/vnd.epochsync.export.v1: {}
+            application/vnd.epochsync.export.v2: {}
         default: {$ref: "#/components/responses/Problem"}
   /v1/admin/export/patients/{patient}:
     parameters:
@@ -765,6 +766,7 @@ paths:
           content:
             application/json: {schema: {$ref: "#/components/schemas/ExportPage"}}
             application/vnd.epochsync.export.v1: {}
+            application/vnd.epochsync.export.v2: {}
         default: {$ref: "#/components/responses/Problem"}
   /v1/admin/export/backups:
     put:

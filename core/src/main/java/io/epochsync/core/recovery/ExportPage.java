@@ -24,7 +24,10 @@ public record ExportPage(
     @Nullable Long heartbeatMillis,
     List<String> replicas) {
   /** The media type of a page in {@link #CODEC}. Only the release of the server can read it. */
-  public static final String MEDIA_TYPE = "application/vnd.epochsync.export.v1";
+  public static final String MEDIA_TYPE = "application/vnd.epochsync.export.v2";
+
+  /** What release 0.3.0 accepts, and {@link #removeTeamSettings} produces. */
+  public static final String OUTDATED_MEDIA_TYPE = "application/vnd.epochsync.export.v1";
 
   public static final RecordCodec<ExportPage> CODEC = RecordCodec.of(ExportPage.class);
 
@@ -38,6 +41,19 @@ public record ExportPage(
 
   public ExportPage withReplicas(List<String> urls) {
     return new ExportPage(records, cursor, isSnapshot, heartbeatMillis, urls);
+  }
+
+  /** Skips the phase that 0.3.0 lacks. A restore then takes the settings from the audit trail. */
+  public ExportPage removeTeamSettings() {
+    ExportCursor next = cursor == null ? null : ExportCursor.decode(cursor);
+    return next == null || next.phase() != ExportCursor.Phase.TEAM_SETTINGS
+        ? this
+        : new ExportPage(
+            records,
+            next.advanceSnapshot(next.timeline(), null).encode(),
+            isSnapshot,
+            heartbeatMillis,
+            replicas);
   }
 
   /** Returns the patients whose values the page can have. */

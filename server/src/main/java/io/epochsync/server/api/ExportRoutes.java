@@ -5,6 +5,7 @@ import io.epochsync.cluster.api.GatedResponse;
 import io.epochsync.cluster.api.ResponseChannel;
 import io.epochsync.core.recovery.ExportCursor;
 import io.epochsync.core.recovery.ExportPage;
+import io.epochsync.protocol.ByteWriter;
 import io.epochsync.protocol.Limits;
 import io.epochsync.server.auth.Permission;
 import io.epochsync.server.http.Request;
@@ -73,9 +74,17 @@ final class ExportRoutes {
   }
 
   private static ExportService.PageEncoder selectEncoder(Request request) {
-    return request.acceptHeader().contains(ExportPage.MEDIA_TYPE)
-        ? ExportService.BINARY_ENCODER
-        : (page, hashes) ->
-            new GatedResponse.Document(Response.JSON, ExportDocuments.encodePage(page, hashes));
+    if (request.acceptHeader().contains(ExportPage.MEDIA_TYPE)) {
+      return ExportService.BINARY_ENCODER;
+    }
+    if (request.acceptHeader().contains(ExportPage.OUTDATED_MEDIA_TYPE)) {
+      return (page, _) ->
+          new GatedResponse.Document(
+              ExportPage.OUTDATED_MEDIA_TYPE,
+              ByteWriter.encodeExactly(
+                  writer -> ExportPage.CODEC.write(page.removeTeamSettings(), writer)));
+    }
+    return (page, hashes) ->
+        new GatedResponse.Document(Response.JSON, ExportDocuments.encodePage(page, hashes));
   }
 }

@@ -1,8 +1,13 @@
 package io.epochsync.server.api;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.epochsync.core.recovery.ExportCursor;
+import io.epochsync.core.recovery.ExportPage;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -66,6 +71,16 @@ class ExportApiTest {
   }
 
   @Test
+  void binarySnapshotHasTeamSettingsUnlessItsReaderIsOfAnEarlierRelease() throws Exception {
+    assertThat(listBinaryContent(ExportPage.MEDIA_TYPE))
+        .contains("State", "TeamSettings", "TEAM_SETTINGS");
+    // Release 0.3.0 sends this media type, and fails on an unknown event or phase.
+    assertThat(listBinaryContent("application/vnd.epochsync.export.v1"))
+        .contains("State", "BACKUP_REPORTS", "CHANGES")
+        .doesNotContain("TeamSettings", "TEAM_SETTINGS");
+  }
+
+  @Test
   void exportsNothingOfAPatientThatWasPurgedAfterItMoved() throws Exception {
     patient.push("nurse", "visit-key", "", CREATE_VISIT);
     patient.callAsAdmin("PUT", "/teams", "{'teams':[]}");
@@ -117,5 +132,30 @@ class ExportApiTest {
 
   private static String joinMembers(JsonNode event, String... names) {
     return Stream.of(names).map(name -> event.get(name).asText()).collect(Collectors.joining(" "));
+  }
+
+  /** Returns the names of the snapshot's event types, and of its cursors' phases. */
+  private List<String> listBinaryContent(String mediaType) throws Exception {
+    List<String> names = new ArrayList<>();
+    try (HttpClient client = HttpClient.newHttpClient()) {
+      for (String start : cursors) {
+        for (String cursor = start; ExportCursor.decode(cursor).isInSnapshot(); ) {
+          HttpRequest request =
+              node.buildRequest(
+                      "POST /v1/admin/export/pages",
+                      "{'cursor':'" + cursor + "'}",
+                      node.createAdminToken("admin"))
+                  .setHeader("Accept", mediaType)
+                  .build();
+          ExportPage page =
+              ExportPage.CODEC.decode(
+                  client.send(request, HttpResponse.BodyHandlers.ofByteArray()).body());
+          cursor = requireNonNull(page.cursor());
+          names.add(ExportCursor.decode(cursor).phase().name());
+          page.records().forEach(record -> names.add(record.event().getClass().getSimpleName()));
+        }
+      }
+    }
+    return names;
   }
 }

@@ -198,8 +198,7 @@ final class TestNode implements AutoCloseable {
     }
   }
 
-  private HttpRequest.Builder buildRequest(
-      String methodAndPath, String body, @Nullable String token) {
+  HttpRequest.Builder buildRequest(String methodAndPath, String body, @Nullable String token) {
     String[] parts = methodAndPath.split(" ");
     HttpRequest.Builder request =
         HttpRequest.newBuilder(URI.create(config.getClientUrl() + parts[1]))
