@@ -16,9 +16,15 @@ An ID from the machine or the inode. It changes with each container or volume, a
 
 Moving the kept backups of another ID into the new report. Two machines then replace each other's reports for good.
 
+## Open: an overdue backup of the original
+
+Take a target that is copied with its ID, or under 0.3.0, which has none. A run on the copy then deletes an expired backup. In one history the copy was a move, and the
+original is destroyed. In the other the original stays, and its run is stopped. The run and the cluster see the same files and calls in both, so no rule is right
+in both. Keeping the backup would make `backupsExpireAt` permanent after every move and every restart on another machine. The operator's deletion of the copy's ID is the missing fact.
+
 ## Test
 
-`RestoreTest.keepsOnlyTheUnexpiredBackupsOfAReplacedReport`
+`RestoreTest.keepsOnlyTheUnexpiredBackupsOfAReplacedReport`, and `overdueBackupOfAnOriginalIsNotYetKeptIfItsCopyHasTheSameId`, which expects its failure
 
 ## Cost
 

@@ -59,7 +59,7 @@ The seeds 1 to 72 passed with these changes. The test still has no IndexedDB, fu
 | `ErasureTest.nodeThatGainsAReplicaAfterItsReportErasesAgain` suspends jobs instead of slowing them. | As strict. It still requires that the new replica receives the purged data. |
 | `NettyEventLoopTest` submits from a timer. | As strict for the order of the two queues. A bulk task at the end of a time slice is intended, and breaks no promise. |
 | `ErasureHistoryTest.splitsOversizedSegmentForRecordPurge` has 70 notes instead of 30. | As strict for the new threshold of 12 MiB, with the same assertions. No test bounds the heap for a segment just below it. |
-| `RestoreTest.keepsTheReportsOfTwoTargetsWithOnePathApart` gives the report of 0.3.0 a backup that never expires. | **Less strict.** Another machine's report at the same path now drops an overdue backup of that report, so `backupsExpireAt` can be null too early until its own `backup run` reports again. The old input cannot be restored without [the opposite bug](bug-restored-report-of-old-release.md): a report without a target ID is the same in both cases. Reports with an ID keep overdue backups, which the test still checks. |
+| `RestoreTest.keepsTheReportsOfTwoTargetsWithOnePathApart` gives the report of 0.3.0 a backup that never expires. | **Less strict.** Another machine's report at the same path now drops an overdue backup of that report, so `backupsExpireAt` can be null too early until its own `backup run` reports again. The old input cannot be restored without [the opposite bug](bug-restored-report-of-old-release.md): a report without a target ID is the same in both cases. Reports with an ID keep overdue backups, which the test still checks. [A later fix](bug-restored-report-of-old-release.md) restored the old input. |
 
 ## Tests that a second review found weaker
 

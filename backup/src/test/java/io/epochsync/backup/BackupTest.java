@@ -354,6 +354,20 @@ final class BackupTest {
   }
 
   @Test
+  void idOfAnUpgradedTargetNamesItsOldestBackupAfterThatIsDeleted() throws Exception {
+    runOnce(Duration.ZERO);
+    BackupState oldest = readNewestState();
+    Files.delete(directory.resolve(".target/id"));
+
+    runOnce(DAY);
+    runOnce(DAY);
+
+    assertThat(archive.listIds()).doesNotContain(oldest.id());
+    assertThat(source.report.target())
+        .endsWith(BackupCatalog.formatIdSuffix(oldest.startedMillis()));
+  }
+
+  @Test
   void reportsAnExpiredBackupUntilItsOldVersionsAreDeleted() throws Exception {
     runOnce(Duration.ZERO);
     long startedMillis = readNewestState().startedMillis();

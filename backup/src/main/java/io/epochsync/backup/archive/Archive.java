@@ -59,11 +59,14 @@ public record Archive(FileStore store, BackupKey key) implements AutoCloseable {
     return Instant.from(ID_FORMAT.parse(id)).toEpochMilli();
   }
 
-  /** Returns the random ID that tells this target from another at the same location. */
-  public String readOrCreateTargetId() throws IOException {
+  /**
+   * Returns the random ID that tells this target from another at the same location. A new one ends
+   * with {@code suffix}.
+   */
+  public String readOrCreateTargetId(String suffix) throws IOException {
     byte[] id = store.readFile(TARGET_ID_FILE);
     if (id == null) {
-      id = UUID.randomUUID().toString().getBytes(US_ASCII);
+      id = (UUID.randomUUID() + suffix).getBytes(US_ASCII);
       store.createFile(TARGET_ID_FILE, id);
     }
     return new String(id, US_ASCII);

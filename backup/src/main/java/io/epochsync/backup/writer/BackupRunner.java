@@ -161,8 +161,13 @@ public final class BackupRunner {
     archive.listIdsWithOldVersions().stream()
         .filter(id -> !backups.containsKey(id))
         .forEach(this::addUnusableBackup);
+    String idSuffix =
+        backups.isEmpty()
+            ? ""
+            : BackupCatalog.formatIdSuffix(backups.firstEntry().getValue().startedMillis());
     targetName =
-        BackupCatalog.formatTarget(archive.store().getLocation(), archive.readOrCreateTargetId());
+        BackupCatalog.formatTarget(
+            archive.store().getLocation(), archive.readOrCreateTargetId(idSuffix));
   }
 
   private void addUnusableBackup(String id) {

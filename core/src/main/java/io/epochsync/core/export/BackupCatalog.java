@@ -6,6 +6,7 @@ import io.epochsync.core.model.RecordCodec;
 import io.epochsync.core.store.ChangeTracker;
 import io.epochsync.core.store.Store;
 import io.epochsync.core.store.Table;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -66,6 +67,14 @@ public final class BackupCatalog {
   }
 
   /**
+   * Returns the end of the ID of a target whose oldest backup had {@code startedMillis} when it got
+   * that ID. It identifies the target's report of 0.3.0 after that backup's deletion.
+   */
+  public static String formatIdSuffix(long startedMillis) {
+    return "@" + startedMillis;
+  }
+
+  /**
    * Returns the reports that apply {@code report} at {@code timeMillis}. One without backups
    * removes every target at its location. Any other replaces the earlier reports of its target, at
    * any location. It keeps their unexpired backups, because a copy of the target on another machine
@@ -79,20 +88,20 @@ public final class BackupCatalog {
       return siblings.stream().map(sibling -> sibling.withBackups(List.of())).toList();
     }
     Set<Long> startTimes = report.backups.stream().map(Backup::startedMillis).collect(toSet());
-    Map<String, Report> resolved = new TreeMap<>(Map.of(report.target, report));
+    Map<String, Report> resolved = new TreeMap<>();
+    List<Backup> backups = new ArrayList<>(report.backups);
     for (Report sibling : siblings) {
       // Release 0.3.0 reported no target ID. Another ID can be that of a copy's original.
-      if (sibling.target.equals(report.target) || sibling.target.equals(location)) {
-        Report base = resolved.getOrDefault(sibling.target, sibling.withBackups(List.of()));
-        Stream<Backup> unexpired =
-            sibling.backups.stream()
-                .filter(backup -> !startTimes.contains(backup.startedMillis))
-                .filter(backup -> isUnexpired(backup, timeMillis));
-        resolved.put(
-            sibling.target,
-            base.withBackups(Stream.concat(base.backups.stream(), unexpired).toList()));
+      if (sibling.target.equals(report.target)
+          || (sibling.target.equals(location) && isPredecessor(sibling, report, startTimes))) {
+        sibling.backups.stream()
+            .filter(backup -> !startTimes.contains(backup.startedMillis))
+            .filter(backup -> isUnexpired(backup, timeMillis))
+            .forEach(backups::add);
+        resolved.put(sibling.target, sibling.withBackups(List.of()));
       }
     }
+    resolved.put(report.target, report.withBackups(List.copyOf(backups)));
     for (Report other : reportsByTarget.values()) {
       // The target has moved, or a restored cluster knows it under its former path.
       if (!other.target.equals(report.target) && hasSameId(other, report)) {
@@ -104,6 +113,15 @@ public final class BackupCatalog {
       }
     }
     return List.copyOf(resolved.values());
+  }
+
+  /** Returns whether {@code earlier}, which has no ID, lists a backup that the target has had. */
+  private static boolean isPredecessor(Report earlier, Report report, Set<Long> startTimes) {
+    return earlier.backups.stream()
+        .map(Backup::startedMillis)
+        .anyMatch(
+            millis ->
+                startTimes.contains(millis) || report.target.endsWith(formatIdSuffix(millis)));
   }
 
   private static boolean hasSameId(Report first, Report second) {

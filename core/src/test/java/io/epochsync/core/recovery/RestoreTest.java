@@ -6,6 +6,7 @@ import static io.epochsync.core.testing.TestCluster.NORTH;
 import static io.epochsync.core.testing.TestCluster.NURSE;
 import static io.epochsync.core.testing.TestCluster.SOUTH;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochsync.core.command.Command;
 import io.epochsync.core.directory.AccessOperation;
@@ -392,9 +393,9 @@ final class RestoreTest {
   void keepsTheReportsOfTwoTargetsWithOnePathApart() {
     BackupCatalog catalog = cluster.getLeader(BackupCatalog.PARTITION).getPartition().getBackups();
     String first = BackupCatalog.formatTarget("backups", "first");
-    reportBackups("backups", new BackupCatalog.Backup(1, Long.MAX_VALUE));
+    reportBackups("backups", new BackupCatalog.Backup(1, 900));
     reportBackups(BackupCatalog.formatTarget("backups", "second"), new BackupCatalog.Backup(2, 70));
-    assertThat(catalog.findLastExpiry(2)).isEqualTo(Long.MAX_VALUE);
+    assertThat(catalog.findLastExpiry(2)).isEqualTo(900);
 
     reportBackups(first, new BackupCatalog.Backup(1, 800));
     assertThat(catalog.findLastExpiry(2)).as("after the upgrade of the first").isEqualTo(800);
@@ -420,10 +421,10 @@ final class RestoreTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"backups, 3", "backups, 1", "backups:new, 3", "former:new, 3"})
+  @CsvSource({"backups, 3", "backups, 1", "backups:new@1, 3", "former:new@1, 3"})
   void keepsOnlyTheUnexpiredBackupsOfAReplacedReport(String oldTarget, long startedMillis) {
     BackupCatalog catalog = cluster.getLeader(BackupCatalog.PARTITION).getPartition().getBackups();
-    String target = BackupCatalog.formatTarget("backups", "new");
+    String target = BackupCatalog.formatTarget("backups", "new" + BackupCatalog.formatIdSuffix(1));
     BackupCatalog.Backup unexpired = new BackupCatalog.Backup(2, Long.MAX_VALUE);
     BackupCatalog.Backup current = new BackupCatalog.Backup(startedMillis, 50);
     reportBackups(oldTarget.replace(':', '\0'), new BackupCatalog.Backup(1, 900), unexpired);
@@ -432,6 +433,50 @@ final class RestoreTest {
 
     assertThat(catalog.streamReportsAfter("").flatMap(report -> report.backups().stream()))
         .containsExactlyInAnyOrder(current, unexpired);
+  }
+
+  @Test
+  void dropsTheRemainderOfAReportWithoutAnIdWhenItExpires() {
+    BackupCatalog catalog = cluster.getLeader(BackupCatalog.PARTITION).getPartition().getBackups();
+    String target = BackupCatalog.formatTarget("backups", "new");
+    BackupCatalog.Backup shared = new BackupCatalog.Backup(100_000, 200_000);
+    long expiresMillis = cluster.getTimeMillis() + 600_000;
+    reportBackups("backups", new BackupCatalog.Backup(1, expiresMillis), shared);
+    reportBackups(target, shared);
+    assertThat(catalog.findLastExpiry(2)).isEqualTo(expiresMillis);
+
+    cluster.advanceTime(600_000);
+    reportBackups(target, shared);
+
+    assertThat(catalog.findLastExpiry(2)).isNull();
+  }
+
+  @Test
+  void overdueBackupOfAnOriginalIsNotYetKeptIfItsCopyHasTheSameId() {
+    BackupCatalog catalog = cluster.getLeader(BackupCatalog.PARTITION).getPartition().getBackups();
+    String target = BackupCatalog.formatTarget("backups", "shared");
+    reportBackups(target, new BackupCatalog.Backup(1, 900));
+
+    // The original's run has stopped, and the copy's has deleted its own copy of that backup.
+    reportBackups(target, new BackupCatalog.Backup(100_000, 200_000));
+
+    assertThatThrownBy(() -> assertThat(catalog.findLastExpiry(2)).as("original").isNotNull())
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("original");
+  }
+
+  @Test
+  void restoredReportThatPrecedesEveryBackupOfTheUpgradeIsNotYetReplaced() {
+    BackupCatalog catalog = cluster.getLeader(BackupCatalog.PARTITION).getPartition().getBackups();
+    reportBackups("backups", new BackupCatalog.Backup(1, 900));
+
+    reportBackups(
+        BackupCatalog.formatTarget("backups", "new" + BackupCatalog.formatIdSuffix(100_000)),
+        new BackupCatalog.Backup(100_000, 200_000));
+
+    assertThatThrownBy(() -> assertThat(catalog.findLastExpiry(2)).as("restored").isNull())
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("restored");
   }
 
   @Test
