@@ -2,16 +2,26 @@
 
 Found by an independent tester (a model). Pushes had filled one follower's disk to 256 MiB while it was not required.
 
-**Cause.** A leader refused every entry without a majority above 256 MiB, so that space was never used.
+**Cause.** A leader refused every entry without a majority above 256 MiB, so that space was never used. And nothing limited the entries that such a follower missed,
+although it must store them all before it acknowledges a revoke.
 
-**Fix.** That limit is now 32 MiB, and `ShortageGuard` refuses new data down to it. This is partial: a follower whose missed entries do not fit in between, or that needs a snapshot, still cannot join the majority.
+**Fix.**
 
-**Rejected.** A limit of 128 MiB, which the missed entries of the case exceeded. Refusing pushes as soon as one follower lacks disk. Only that bounds the missed entries, but one fault would then stop all writes.
+- The limit is 32 MiB, and `ShortageGuard` refuses new data down to it.
+- Leaders tell a full node how many bytes they withhold. At a sixteenth of its free space above 64 MiB, its partitions refuse new data, mirrored writes and handoffs.
+- A leader sends the withheld entries before a sweep erases them from its log, because the follower has no space for a snapshot.
+- A full node that is not required postpones its own sweep.
 
-**Why the rest stays open.** Raft needs the follower to store every missed entry before it acknowledges a revoke, and 400 MB do not fit into 300 MiB. So
-the missed entries must be bounded, which is the rejected refusal, or the follower must vote with only the end of the log. Then no replica but the leader has the whole
-log, and its loss needs a new kind of recovery. That was not built.
+**Failed attempts.** A limit of 128 MiB, which the missed entries of the case exceeded. A backlog of a quarter of the free space: after a sweep, 80 MB of entries left 22 MiB.
+With a sixteenth, the follower's own sweep still filled its disk for two seconds.
 
-**Test.** `DiskFaultTest.followerThatIsLowOnSpaceUsesItsReserveOnlyForAMajority`. `cases/operations/full_follower_with_large_backlog` shows the open part, and is expected to fail.
+**Rejected.** Refusing pushes as soon as one follower lacks disk, which also stops a small load that it can catch up on. A follower that votes with only the end of the log: the loss
+of the leader would then need a new kind of recovery.
 
-**Cost.** One more flag in a heartbeat's response. A required node stops new data of other partitions down to 32 MiB.
+**What no fix can do.** A follower can miss entries while it is down, or lose its space to another program. A revoke needs the log on a majority of disks, so with a second failure it must be refused.
+
+**Tests.** `DiskFaultTest.followerThatIsLowOnSpaceUsesItsReserveOnlyForAMajority` and `followerThatIsLowOnSpaceGetsItsMissedEntriesBeforeTheirErasure`,
+`RefusalTest.backlogOfAFullFollowerLimitsNewDataUntilItHasSpace`, `cases/operations/full_follower_with_large_backlog`.
+
+**Cost.** One node with 32 to 256 MiB free stops the writes of its partitions after at most 12 MiB of log, until it gets space or is stopped. With three nodes, those are all partitions.
+A required node stops new data of other partitions down to 32 MiB.

@@ -8,5 +8,5 @@ between 25 and 80 MiB. Pulls of another team went on.
 - **Failed attempt.** With a limit of 256 MiB, only 179 MiB remained. No measurement of the disk includes the store's memtables.
 - **Tests.** `CopyAdmissionTest.handoffWaitsUntilItsNodesShareHasSpaceForTheLogAndTheRows`, `cases/memory/reassignments_use_disk_reserve`.
 - **Cost.** A large handoff waits at more free space than it needs.
-- **Left.** The removal of those patients from all teams still gets 503 until space is freed, because it waits behind the handoff.
-  `cases/memory/purge_behind_waiting_handoff` is expected to fail.
+- **Follow-up.** The waiting handoff blocked [purges](bug-waiting-handoff-blocks-purge.md), [erasure](bug-waiting-handoff-blocks-erasure.md) and
+  [backups](bug-waiting-handoff-blocks-backups.md).

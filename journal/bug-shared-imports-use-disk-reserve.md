@@ -17,6 +17,4 @@ Found by an independent tester (a model). Eight concurrent imports of 7.2 MB, ea
 - **Tests.** `CopyAdmissionTest`, `cases/memory/shared_imports_use_revoke_reserve`.
 - **Cost.** Two small messages a second between any two nodes. A node may use only its share of a disk's space, so a write is refused
   earlier than necessary. The patient of a waiting handoff takes no writes or purges. Speed was not measured.
-- **Left.** Handoffs of up to 4 MiB never wait, because they remove access. Very many of them can still fill a disk.
-  The operations of a patient run in order, so a purge or reassignment waits behind a handoff that lacks space. Cancelling that handoff would need a new
-  step in the directory, which was not built. `cases/memory/purge_behind_waiting_handoff` is expected to fail.
+- **Later fixes.** [Small handoffs, single copies and large clusters](bug-handoff-floors.md), and [the purge behind a handoff](bug-waiting-handoff-blocks-purge.md).

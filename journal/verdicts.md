@@ -44,7 +44,7 @@ the list of 0.3.0's promises, and the text in quotation marks is from that list 
 - **J31, a corrupt replica with the longest log.** Fixed: [bug-corrupt-longest-log.md](bug-corrupt-longest-log.md) and `DiskFaultTest.damagedReplicaWithTheLongestLogIsRebuiltAfterItsPeersHaveRestarted`.
 - **J32, two of three replicas down together.** Impossible without breaking D2. A starting replica that hears only one peer cannot tell this outage from one in which its own disk was rolled back after it committed a write with the silent replica; resuming would lose that write. D6 is "Service resumes by itself when the majority returns, subject to the restart guard", and B11 lets writes be refused.
 - **J33, pushes exceed their memory grant.** Fixed in its tests, and not confirmed on its workload: `LoadAdmission` bounds what running operations have loaded ([bug-concurrent-ledger-loads.md](bug-concurrent-ledger-loads.md); `LoadAdmissionTest`, `cases/memory/small_requests_with_large_loads`). `steady-state.yaml` was not run again, so its full collections were not measured.
-- **J34, a full follower.** Open: `cases/operations/full_follower_with_large_backlog`. A follower whose missed entries fit its last 224 MiB now rejoins for revokes ([bug-full-follower.md](bug-full-follower.md)). The rest needs either the refusal of all writes at one full disk, or a replica that votes without the whole log.
+- **J34, a full follower.** Fixed: new data stops before the entries that a full follower misses exceed its space ([bug-full-follower.md](bug-full-follower.md); `cases/operations/full_follower_with_large_backlog`). Impossible for a follower that lacks the space for entries which committed while it was down.
 - **J35, unlimited discarded writes.** Fixed: held and discarded writes have a common limit, and large ones are in pages that folds do not copy ([bug-unlimited-discarded-writes.md](bug-unlimited-discarded-writes.md); `HeldPageTest`). A load still decodes the keys of all of them, within the limit of J33.
 - **J36, exceeded memory bounds.** Three bounds are fixed, and two are unchanged: idempotency keys are limited by the heap ([bug-idempotency-keys-fill-heap.md](bug-idempotency-keys-fill-heap.md); `CallKeyLimitTest`), and the messages of writes and imports are charged and leave memory with a checkpoint ([bug-shared-patient-crash-loop.md](bug-shared-patient-crash-loop.md); `LargeMessageTest`). A handoff still holds one whole patient and runs alone, as the manual says, which passes at the smallest heap (`cases/memory/reassign_with_held_writes`). Page boundaries remain outside the pool, also as documented.
 - **J37, large operations block the state thread.** Outside the promises: no promise bounds the delay of an unrelated write below L10, "A push has 19 s", and docs/performance.md reports the missed 250 ms as a measurement. The slowest unrelated write of all 29 shapes took 1.6 s on an overloaded machine.

@@ -50,6 +50,10 @@ public final class RpcTypes {
   public static final int EXCHANGE_SEQUENCES = 170;
   public static final int READ_PATIENT_ORIGIN = 171;
 
+  // Handoffs that wait for disk space.
+  public static final int FIND_URGENT_REQUEST = 190;
+  public static final int FIND_ANNOUNCED_HOME = 191;
+
   // Erasure and reports.
   public static final int READ_PURGE_BACKLOG = 64;
   public static final int SELECT_PURGES = 65;

@@ -47,7 +47,13 @@ public record ReplicaStatus(
    * @param lagEntries the number of committed entries that the member has not acknowledged
    * @param silenceMillis the time since the member's last response
    * @param isCaughtUp whether the member responds and is close enough to be promoted or to lead
+   * @param withheldBytes the size of the entries that the member lacks while its disk is full, or 0
+   *     if it needs a snapshot
    */
   public record Progress(
-      long matchIndex, long lagEntries, long silenceMillis, boolean isCaughtUp) {}
+      long matchIndex,
+      long lagEntries,
+      long silenceMillis,
+      boolean isCaughtUp,
+      long withheldBytes) {}
 }

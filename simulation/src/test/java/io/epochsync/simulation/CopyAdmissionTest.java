@@ -8,6 +8,7 @@ import io.epochsync.cluster.api.AdminService;
 import io.epochsync.cluster.api.HeldWriteService;
 import io.epochsync.cluster.data.DiskSpace;
 import io.epochsync.cluster.data.Shortage;
+import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.protocol.Field;
 import io.epochsync.protocol.Mutation;
 import io.epochsync.protocol.MutationResult;
@@ -142,14 +143,58 @@ final class CopyAdmissionTest {
 
   @Test
   void handoffWaitsUntilItsNodesShareHasSpaceForTheLogAndTheRows() {
-    assertApplied("single", Operation.create("photo", createPhoto(900_000)));
-    setSpareBytes(SPACE_FOR_ONE_WRITE, scenario.cluster.getNodes());
+    for (int index = 0; index < 4; index++) {
+      assertApplied("single", Operation.create("photo" + index, createPhoto(900_000)));
+    }
+    // All copies fit, but a third of the space has no copy with its log entries.
+    setSpareBytes(12_000_000, scenario.cluster.getNodes());
 
-    CompletableFuture<?> assignment = scenario.administrator.assignPatient("single", TEAMS);
+    CompletableFuture<?> assignment =
+        scenario.administrator.assignPatient("single", List.of("north", "t0", "t1"));
     scenario.scheduler.runFor(20_000);
     assertThat(assignment).isNotDone();
 
-    setSpareBytes(2 * SPACE_FOR_ONE_WRITE + 5_000_000, scenario.cluster.getNodes());
+    setSpareBytes(23_000_000, scenario.cluster.getNodes());
+    scenario.awaitResult(assignment);
+  }
+
+  @Test
+  void handoffSendsOneCopyAtATimeIfItsShareHasNoSpaceForMore() {
+    assertApplied("single", Operation.create("photo", createPhoto(900_000)));
+    setSpareBytes(SPACE_FOR_ONE_WRITE, scenario.cluster.getNodes());
+
+    scenario.awaitResult(scenario.administrator.assignPatient("single", TEAMS));
+
+    assertApplied("single", Operation.create("note"));
+  }
+
+  @Test
+  void runningHandoffStopsAtItsFloor() {
+    for (int index = 0; index < 8; index++) {
+      assertApplied("single", Operation.create("photo" + index, createPhoto(900_000)));
+    }
+    setSpareBytes(100 * SPACE_FOR_ONE_WRITE, scenario.cluster.getNodes());
+    scenario
+        .cluster
+        .getNodes()
+        .forEach(
+            node ->
+                node.getMachine()
+                    .getLoop()
+                    .setJobDurationMicros(EventLoop.Priority.LOG_WRITE, 200_000));
+    CompletableFuture<?> assignment =
+        scenario.administrator.assignPatient("single", List.of("south"));
+    long appliedIndex = getAppliedIndex();
+    for (int count = 0; getAppliedIndex() < appliedIndex + 8; count++) {
+      assertThat(count).as("polls before the first chunks").isLessThan(200);
+      scenario.scheduler.runFor(100);
+    }
+
+    setSpareBytes(0, scenario.cluster.getNodes());
+    scenario.scheduler.runFor(30_000);
+    assertThat(assignment).isNotDone();
+
+    setSpareBytes(100 * SPACE_FOR_ONE_WRITE, scenario.cluster.getNodes());
     scenario.awaitResult(assignment);
   }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochsync.cluster.api.ClusterStatus;
+import io.epochsync.cluster.data.DiskSpace;
 import io.epochsync.cluster.data.Shortage;
 import io.epochsync.protocol.Mutation;
 import io.epochsync.protocol.MutationResult;
@@ -40,6 +41,28 @@ final class RefusalTest {
     assertThat(pushMutations(List.of(createWrite("p1"))))
         .extracting(MutationResult::status)
         .containsExactly(Status.APPLIED);
+  }
+
+  @Test
+  void backlogOfAFullFollowerLimitsNewDataUntilItHasSpace() {
+    scenario.otherNode.getMachine().getDisk().limitFreeBytes(2_000);
+    scenario.otherNode.setDiskSpace(new DiskSpace(20_000, 100_000));
+    setShortage(DISK_SHORTAGE, scenario.otherNode);
+    scenario.awaitResult(scenario.pushRecord(scenario.leader, "p1", "first"));
+
+    assertThatThrownBy(
+            () -> {
+              for (int index = 0; index < 100; index++) {
+                scenario.awaitResult(scenario.pushRecord(scenario.leader, "p1", "visit" + index));
+                scenario.scheduler.runFor(500);
+              }
+            })
+        .hasMessageContaining("has no space to catch up on more log entries");
+    scenario.awaitResult(scenario.administrator.revokeDevice(Scenario.NURSE));
+
+    scenario.otherNode.getMachine().getDisk().removeSpaceLimit();
+    scenario.scheduler.runFor(3_000);
+    scenario.awaitResult(scenario.pushRecord(scenario.leader, "p1", "last"));
   }
 
   @Test

@@ -37,6 +37,10 @@ import org.slf4j.LoggerFactory;
 /** Runs one seed: setup, traffic under faults, and then convergence without faults. */
 final class Simulator {
   private static final Logger LOGGER = LoggerFactory.getLogger(Simulator.class);
+
+  /** From this seed on, handoffs lack disk space. */
+  static final long FIRST_LOW_DISK_SEED = 1_000_000_000;
+
   private static final long FAULT_PHASE_MILLIS = 25_000;
   private static final long TIMEOUT_MILLIS = 180_000;
 
@@ -74,7 +78,7 @@ final class Simulator {
           Simulator simulator = new Simulator(scheduler);
           // The other seeds keep the paths that run while nobody exports.
           SimulatedBackup backup = seed % 4 == 3 ? new SimulatedBackup(simulator.cluster) : null;
-          simulator.runFaultPhase(backup);
+          simulator.runFaultPhase(backup, seed >= FIRST_LOW_DISK_SEED);
           simulator.checkConvergence(backup);
           return simulator.checkers.statistics();
         });
@@ -106,7 +110,7 @@ final class Simulator {
     }
   }
 
-  private void runFaultPhase(SimulatedBackup backup) {
+  private void runFaultPhase(SimulatedBackup backup, boolean lacksDiskSpace) {
     LOGGER.debug("{}", cluster.getShape());
     workload.startSetup();
     waitUntil("the setup finishes", administrator::isIdle);
@@ -117,6 +121,10 @@ final class Simulator {
       backup.scheduleStart();
     }
     new OverloadInjector(cluster).startOverloads(FAULT_PHASE_MILLIS);
+    if (lacksDiskSpace) {
+      new DiskSpaceInjector(cluster).varySpaceUntil(scheduler.getTimeMillis() + FAULT_PHASE_MILLIS);
+      workload.addPurges();
+    }
     scheduler.runFor(FAULT_PHASE_MILLIS);
     faults.stopFaults();
     workload.stopTraffic();

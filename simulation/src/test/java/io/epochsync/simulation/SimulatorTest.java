@@ -12,6 +12,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The fixed seeds that every build runs. */
 final class SimulatorTest {
   private static final int SEED_COUNT = 100;
+  private static final int LOW_DISK_SEED_COUNT = 20;
 
   @Test
   void fixedSeedsPassAndReachEveryFaultAndOutcome() {
@@ -71,6 +72,16 @@ final class SimulatorTest {
             "writes of an equal unseen value",
             "writes over a device's own later write",
             "writes that overwrite a conflict");
+  }
+
+  @Test
+  void seedsWithLowDiskSpacePassAndCancelHandoffs() {
+    Statistics statistics = new Statistics();
+    LongStream.range(0, LOW_DISK_SEED_COUNT)
+        .parallel()
+        .mapToObj(index -> Simulator.runSeed(Simulator.FIRST_LOW_DISK_SEED + index))
+        .forEach(result -> statistics.addCounts(result.statistics()));
+    assertThat(statistics.getCounts()).containsKey("canceled handoffs");
   }
 
   @ParameterizedTest

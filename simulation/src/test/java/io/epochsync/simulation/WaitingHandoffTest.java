@@ -1,13 +1,14 @@
 package io.epochsync.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochsync.cluster.api.AdminCall;
 import io.epochsync.cluster.api.ExportService;
 import io.epochsync.cluster.api.GatedResponse;
 import io.epochsync.cluster.data.DiskSpace;
 import io.epochsync.core.directory.Purge;
+import io.epochsync.core.patient.HeldWrite;
+import io.epochsync.core.testing.MarkerScanner;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.Field;
 import io.epochsync.protocol.Mutation;
@@ -16,31 +17,37 @@ import io.epochsync.protocol.Operations;
 import io.epochsync.simulation.cluster.SimulatedCluster;
 import io.epochsync.simulation.cluster.SimulatedNode;
 import io.epochsync.simulation.cluster.SimulatedSocket;
+import io.epochsync.simulation.workload.DirectReader;
 import java.util.Base64;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** The effects of a handoff that waits for disk space on erasure and on the export. */
+/** A handoff that waits for disk space delays no removal, erasure or read. */
 final class WaitingHandoffTest {
   private static final long RESERVE_BYTES = 100 << 20;
   private static final long SWEEP_DURATION_MILLIS = 60_000;
 
-  /** Their total size exceeds the 4 MiB up to which a handoff never waits. */
+  /** Their total size exceeds the 4 MiB up to which a handoff is small. */
   private static final int PHOTO_COUNT = 7;
 
   private final Scenario scenario = new Scenario(1);
 
   @BeforeEach
-  void startWaitingHandoff() {
+  void createPatients() {
     // The checkers do not know the photo's value, and observe a process until it ends.
     scenario.cluster.getCheckers().disableChecks();
     scenario.cluster.getNodes().forEach(SimulatedNode::killProcess);
     scenario.cluster.getNodes().forEach(SimulatedNode::startProcess);
     scenario.scheduler.runFor(15_000);
 
+    scenario.awaitResult(scenario.administrator.createTeam("east"));
+    scenario.awaitResult(scenario.administrator.createTeam("west"));
     scenario.importPatient("unrelated", "north");
     byte[] bytes = new byte[675_000];
     new Random(1).nextBytes(bytes);
@@ -56,48 +63,180 @@ final class WaitingHandoffTest {
     }
 
     setSpareBytes(0);
-    CompletableFuture<?> assignment =
-        scenario.administrator.assignPatient("large", List.of("south"));
-    scenario.scheduler.runFor(5_000);
+  }
+
+  @Test
+  void purgeOfAnotherPatientIsErased() {
+    CompletableFuture<?> assignment = startHandoff("south");
+
+    assertErased(purgePatient("unrelated"));
+
     assertThat(assignment).isNotDone();
   }
 
-  /** Expected to fail: see the known issues in the README. */
   @Test
-  void purgeOfAnotherPatientIsNotYetErasedWhileAHandoffWaits() {
-    String purge =
-        scenario.awaitResult(scenario.administrator.purgePatient("unrelated", List.of()));
+  void earlierPurgeIsErasedFromTheEvictedCopy() {
+    var secret = Operation.create("secret", MarkerScanner.createMarkedField("secret"));
+    scenario.awaitResult(
+        scenario.cluster.pushMutations(
+            scenario.leader,
+            SimulatedCluster.ADMINISTRATOR,
+            List.of(Mutation.of("key", "large", Operations.of(secret)))));
+    assertErased(purgePatient("unrelated"));
+    assertThat(findStoredMarkers()).contains("secret");
+    String purge = purgePatient("large", "secret");
+    CompletableFuture<?> assignment = startHandoff("south");
+
+    assertErased(purge);
+
+    assertThat(findStoredMarkers()).doesNotContain("secret");
+    assertThat(assignment).isNotDone();
+  }
+
+  @Test
+  void formerHomeServesTheExportAndTheAdministrator() {
+    scenario.awaitResult(
+        scenario.cluster.callNode(
+            scenario.leader, node -> node.getExportService().startExport(AdminCall.of("backup"))));
+    CompletableFuture<?> assignment = startHandoff("south");
+
+    assertThat(exportPatient("large")).isInstanceOf(GatedResponse.Document.class);
+    GatedResponse.Patient patient = readPatient();
+
+    assertThat(patient.teams()).containsExactly("south");
+    assertThat(patient.version()).isEqualTo(PHOTO_COUNT);
+    assertThat(assignment).isNotDone();
+  }
+
+  @Test
+  void purgeStopsAReadOfTheEvictedCopy() {
+    startHandoff("south");
+    CompletableFuture<GatedResponse> response = new CompletableFuture<>();
+    SimulatedSocket socket =
+        scenario.cluster.startRead(scenario.leader, "large", null, response::complete);
+    socket.setSpeed(SimulatedSocket.Speed.STALLED);
+    scenario.scheduler.runFor(200);
+
+    purgePatient("large");
+    socket.setSpeed(SimulatedSocket.Speed.FAST);
+    scenario.scheduler.runFor(5_000);
+
+    assertThat(response).isNotDone();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"south", "north,south,east", "south,east,west"})
+  void patientIsPurgedAndErased(String teams) {
+    CompletableFuture<?> assignment = startHandoff(teams.split(",", -1));
+
+    assertErased(purgePatient("large"));
+
+    assertThat(assignment).isDone();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"north,south,east", "east,south,west"})
+  void handoffResumesAfterThePurgeOfARecord(String teams) {
+    CompletableFuture<?> assignment = startHandoff(teams.split(",", -1));
+
+    assertErased(purgePatient("large", "chart"));
+    assertThat(assignment).isNotDone();
+
+    setSpareBytes(10 * RESERVE_BYTES);
+    scenario.awaitResult(assignment);
+    assertThat(
+            scenario.awaitResult(scenario.pushRecord(scenario.leader, "large", "visit")).version())
+        .isEqualTo(PHOTO_COUNT + 2);
+  }
+
+  @Test
+  void laterReassignmentRemovesThePatient() {
+    DirectReader reader = new DirectReader(scenario.cluster, Scenario.NURSE, "north");
+    CompletableFuture<?> assignment = startHandoff("north", "south", "east");
+    assertThat(scenario.pullEvents(reader, scenario.leader))
+        .anyMatch(event -> event.contains("large"));
+
+    var _ = scenario.administrator.assignPatient("large", List.of("south"));
+    scenario.scheduler.runFor(5_000);
+
+    reader = new DirectReader(scenario.cluster, Scenario.NURSE, "north");
+    assertThat(scenario.pullEvents(reader, scenario.leader))
+        .noneMatch(event -> event.contains("large"));
+    setSpareBytes(10 * RESERVE_BYTES);
+    scenario.awaitResult(assignment);
+    assertThat(readPatient().teams()).containsExactly("south");
+  }
+
+  @Test
+  void reassignmentIsUndoneWithoutSpace() {
+    CompletableFuture<?> assignment = startHandoff("north", "south", "east");
+
+    scenario.awaitResult(scenario.administrator.assignPatient("large", List.of("north")));
+
+    scenario.awaitResult(assignment);
+    assertThat(readPatient().teams()).containsExactly("north");
+  }
+
+  @Test
+  void discardedWriteIsPurged() {
+    Mutation held = Mutation.of("held", "large", Operations.of(Operation.update("missing")));
+    scenario.awaitResult(
+        scenario.cluster.pushMutations(
+            scenario.leader, SimulatedCluster.ADMINISTRATOR, List.of(held)));
+    scenario.awaitResult(
+        scenario.cluster.callNode(
+            scenario.leader,
+            node ->
+                node.getHeldWriteService()
+                    .discardHeldWrites(AdminCall.of("admin"), "large", List.of("held"), null)));
+    startHandoff("south");
+
+    assertErased(purgePatient("large", HeldWrite.createPurgeId("held")));
+  }
+
+  @Test
+  void smallHandoffLeavesHalfOfTheReserve() {
+    setSpareBytes(-RESERVE_BYTES / 2);
+    CompletableFuture<?> assignment =
+        scenario.administrator.assignPatient("unrelated", List.of("south"));
+    scenario.scheduler.runFor(5_000);
+    assertThat(assignment).isNotDone();
+
+    setSpareBytes(-RESERVE_BYTES / 4);
+    scenario.awaitResult(assignment);
+  }
+
+  private CompletableFuture<?> startHandoff(String... teams) {
+    CompletableFuture<?> assignment = scenario.administrator.assignPatient("large", List.of(teams));
+    scenario.scheduler.runFor(5_000);
+    assertThat(assignment).isNotDone();
+    return assignment;
+  }
+
+  private String purgePatient(String patient, String... records) {
+    return scenario.awaitResult(scenario.administrator.purgePatient(patient, List.of(records)));
+  }
+
+  private void assertErased(String purge) {
     var _ =
         scenario.administrator.repeatCall(
             "sweep",
             node -> node.getAdminService().startErasureSweep(AdminCall.of("operator")),
             _ -> {});
     scenario.scheduler.runFor(SWEEP_DURATION_MILLIS);
-
-    Purge.Stage stage = readStage(purge);
-    assertThatThrownBy(() -> assertThat(stage).as("purge stage").isEqualTo(Purge.Stage.ERASED))
-        .isInstanceOf(AssertionError.class)
-        .hasMessageContaining("purge stage");
-
-    setSpareBytes(10 * RESERVE_BYTES);
-    scenario.scheduler.runFor(SWEEP_DURATION_MILLIS);
     assertThat(readStage(purge)).isEqualTo(Purge.Stage.ERASED);
   }
 
-  /** Expected to fail: see the known issues in the README. A backup needs this read. */
-  @Test
-  void patientIsNotYetExportedWhileItsHandoffWaits() {
-    scenario.awaitResult(
-        scenario.cluster.callNode(
-            scenario.leader, node -> node.getExportService().startExport(AdminCall.of("backup"))));
+  private List<String> findStoredMarkers() {
+    return scenario.cluster.getNodes().stream()
+        .flatMap(node -> Stream.concat(node.scanStores().stream(), node.scanLog().stream()))
+        .toList();
+  }
 
-    assertThatThrownBy(() -> exportPatient("large"))
-        .hasMessageContaining("patient large is moving between teams");
-    assertThat(exportPatient("unrelated")).isInstanceOf(GatedResponse.Document.class);
-
-    setSpareBytes(10 * RESERVE_BYTES);
-    scenario.scheduler.runFor(20_000);
-    assertThat(exportPatient("large")).isInstanceOf(GatedResponse.Document.class);
+  private GatedResponse.Patient readPatient() {
+    CompletableFuture<GatedResponse> response = new CompletableFuture<>();
+    scenario.cluster.startRead(scenario.leader, "large", null, response::complete);
+    return (GatedResponse.Patient) scenario.awaitResult(response);
   }
 
   private void setSpareBytes(long byteCount) {

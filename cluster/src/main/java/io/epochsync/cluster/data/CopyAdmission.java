@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -46,8 +47,8 @@ public final class CopyAdmission {
   /** A destination stores a copy in its log and in its rows. */
   private static final int DESTINATION_FACTOR = 2;
 
-  /** A handoff removes access too, so up to this total size it never waits. */
-  private static final long MAX_UNCHECKED_HANDOFF_BYTES = 4 << 20;
+  /** Up to this total size, a handoff may use half of {@link #HANDOFF_RESERVE_BYTES}. */
+  private static final long MAX_SMALL_HANDOFF_BYTES = 4 << 20;
 
   /**
    * With a share for each node, a large cluster would need many free gigabytes to move one patient.
@@ -64,6 +65,9 @@ public final class CopyAdmission {
   private final PeerRpc rpc;
   private final ClusterView view;
   private final DiskPool disk;
+
+  /** Returns the error for any copy in a partition, or null. */
+  private final IntFunction<@Nullable ApiException> findPartitionRefusal;
 
   private final Map<Integer, Announcement> announcementsByNode = new HashMap<>();
 
@@ -97,11 +101,67 @@ public final class CopyAdmission {
     }
   }
 
-  CopyAdmission(EventLoop loop, PeerRpc rpc, ClusterView view, DiskPool disk) {
+  /** The free space that a handoff must leave. */
+  private enum Floor {
+    /** Single copies follow each other until the floor, so they leave the whole reserve. */
+    SINGLE_COPY,
+    LARGE,
+    SMALL,
+    URGENT;
+
+    long getSpareBytes(DiskSpace space) {
+      long handoffReserveBytes = Math.min(space.reserveBytes(), HANDOFF_RESERVE_BYTES);
+      return space.freeBytes()
+          - switch (this) {
+            case SINGLE_COPY -> space.reserveBytes();
+            case LARGE -> handoffReserveBytes;
+            case SMALL -> handoffReserveBytes / 2;
+            case URGENT -> handoffReserveBytes / 4;
+          };
+    }
+  }
+
+  /** The space for the first {@link #teamCount} remaining copies of a handoff. */
+  public final class HandoffStep {
+    public final int teamCount;
+    public final Grant grant;
+    private final Floor floor;
+
+    private HandoffStep(Copies remaining, int teamCount, Floor floor) {
+      this.teamCount = teamCount;
+      this.floor = floor;
+      Map<Integer, Long> bytesByNode = new HashMap<>();
+      for (TeamRef team : remaining.teams().subList(0, teamCount)) {
+        addBytes(bytesByNode, team.partition(), DESTINATION_FACTOR * remaining.byteCount());
+      }
+      int shareCount = Math.clamp(view.getNodes().size(), 1, MAX_HANDOFF_SHARES);
+      grant =
+          reserveBytes(
+              bytesByNode,
+              disk.handoffBytesByNode,
+              space -> floor.getSpareBytes(space) / shareCount);
+    }
+
+    /**
+     * Throws {@link ApiException} unless a chunk of {@code byteCount} bytes still fits {@code
+     * team}. The shares of more than {@link #MAX_HANDOFF_SHARES} nodes exceed the space.
+     */
+    public void requireSpace(TeamRef team, long byteCount) {
+      requireSpareBytes(new Copies(List.of(team), byteCount), floor);
+    }
+  }
+
+  CopyAdmission(
+      EventLoop loop,
+      PeerRpc rpc,
+      ClusterView view,
+      DiskPool disk,
+      IntFunction<@Nullable ApiException> findPartitionRefusal) {
     this.loop = loop;
     this.rpc = rpc;
     this.view = view;
     this.disk = disk;
+    this.findPartitionRefusal = findPartitionRefusal;
 
     rpc.registerHandler(
         RpcTypes.ANNOUNCE_DISK_SPACE,
@@ -122,6 +182,7 @@ public final class CopyAdmission {
     }
     Map<Integer, Long> bytesByNode = new HashMap<>();
     for (Copies copy : copies) {
+      requireAcceptance(copy);
       // The source has each copy in an outbox.
       addBytes(bytesByNode, source, copy.teams().size() * copy.byteCount());
       for (TeamRef team : copy.teams()) {
@@ -137,33 +198,44 @@ public final class CopyAdmission {
   }
 
   /**
-   * As {@link #reserveSpace}, for the first {@code teamCount} of the {@code remaining} copies of a
-   * handoff. It has committed, so it may use the reserve down to {@link #HANDOFF_RESERVE_BYTES}.
+   * As {@link #reserveSpace}, for up to {@code maxTeamCount} of the {@code remaining} copies of a
+   * handoff. It has committed, so it may use a part of the reserve.
+   *
+   * @param isUrgent whether a purge or a loss of access waits for the handoff
    */
-  public @Nullable Grant reserveHandoffSpace(Copies remaining, int teamCount) {
-    if (remaining.teams().size() * remaining.byteCount() <= MAX_UNCHECKED_HANDOFF_BYTES
-        || announcementsByNode.isEmpty()) {
-      return null;
-    }
+  public HandoffStep reserveHandoffSpace(Copies remaining, int maxTeamCount, boolean isUrgent) {
+    int teamCount = Math.min(maxTeamCount, remaining.teams().size());
+    boolean isSmall = remaining.teams().size() * remaining.byteCount() <= MAX_SMALL_HANDOFF_BYTES;
+    Floor floor = isUrgent ? Floor.URGENT : isSmall ? Floor.SMALL : Floor.LARGE;
 
     // A handoff that cannot finish must not use the space of those that can.
-    Map<Integer, Long> totalBytesByNode = new HashMap<>();
-    remaining
-        .teams()
-        .forEach(team -> addBytes(totalBytesByNode, team.partition(), remaining.byteCount()));
-    reserveBytes(totalBytesByNode, new HashMap<>(), CopyAdmission::getHandoffBytes).release();
-
-    Map<Integer, Long> bytesByNode = new HashMap<>();
-    for (TeamRef team : remaining.teams().subList(0, teamCount)) {
-      addBytes(bytesByNode, team.partition(), DESTINATION_FACTOR * remaining.byteCount());
+    requireSpareBytes(remaining, floor);
+    try {
+      return new HandoffStep(remaining, teamCount, floor);
+    } catch (ApiException refusal) {
+      if (teamCount == 1) {
+        throw refusal;
+      }
+      return new HandoffStep(remaining, 1, Floor.SINGLE_COPY);
     }
-    int shareCount = Math.min(view.getNodes().size(), MAX_HANDOFF_SHARES);
-    return reserveBytes(
-        bytesByNode, disk.handoffBytesByNode, space -> getHandoffBytes(space) / shareCount);
   }
 
-  private static long getHandoffBytes(DiskSpace space) {
-    return space.freeBytes() - Math.min(space.reserveBytes(), HANDOFF_RESERVE_BYTES);
+  private void requireAcceptance(Copies copies) {
+    for (TeamRef team : copies.teams()) {
+      ApiException refusal = findPartitionRefusal.apply(team.partition());
+      if (refusal != null) {
+        throw refusal;
+      }
+    }
+  }
+
+  private void requireSpareBytes(Copies copies, Floor floor) {
+    if (floor != Floor.URGENT) {
+      requireAcceptance(copies);
+    }
+    Map<Integer, Long> bytesByNode = new HashMap<>();
+    copies.teams().forEach(team -> addBytes(bytesByNode, team.partition(), copies.byteCount()));
+    reserveBytes(bytesByNode, new HashMap<>(), floor::getSpareBytes).release();
   }
 
   /**

@@ -51,6 +51,7 @@ import io.epochsync.cluster.data.maintenance.SuspensionBackfill;
 import io.epochsync.cluster.data.replica.AccessDriver;
 import io.epochsync.cluster.data.replica.CheckpointBacklog;
 import io.epochsync.cluster.data.replica.DigestChecker;
+import io.epochsync.cluster.data.replica.HandoffSender;
 import io.epochsync.cluster.data.replica.PartitionLeader;
 import io.epochsync.cluster.data.replica.PartitionReplica;
 import io.epochsync.cluster.data.replica.SequenceCheck;
@@ -115,6 +116,8 @@ final class ShardDataPlane implements DataPlane {
           FenceTracker.NOTIFY,
           Directories.READ_PATIENTS,
           Directories.READ_USER,
+          Directories.FIND_ANNOUNCED_HOME,
+          HandoffSender.FIND_URGENT_REQUEST,
           Directories.FIND_CALL_RESULT,
           HeldWriteListing.LIST,
           RestoreQueries.FIND_DIVERGENCES,
@@ -238,7 +241,9 @@ final class ShardDataPlane implements DataPlane {
     cacheWarmer = new CacheWarmer(loop, host, replicas, builds, bulkLoad);
     shortages = new ShortageGuard(shard, loop, host, rpc, view, config, replicas);
     devices = new DeviceConfirmations(loop, view, router, directories);
-    eraser = new ShardEraser(shard, loop, host, rpc, view, replicas, builds, bulkLoad);
+    eraser =
+        new ShardEraser(
+            shard, loop, host, rpc, view, replicas, builds, bulkLoad, shortages::isSavingSpace);
     PullStarter pullStarter =
         new PullStarter(
             shard,

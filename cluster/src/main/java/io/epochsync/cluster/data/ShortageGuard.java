@@ -15,6 +15,7 @@ import io.epochsync.core.model.PartitionTable;
 import io.epochsync.core.model.RecordCodec;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ErrorCode;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -33,10 +34,23 @@ import org.jspecify.annotations.Nullable;
  * <p>A partition accepts no new data if a majority of its voters has a shortage, or if it has a
  * replica on a required node that lacks disk. Mirrors and handoffs still bring that node the data
  * of other partitions, so those stop too when half of its reserve is used.
+ *
+ * <p>A node whose disk is full gets no entries, and must store them all when a second replica
+ * fails. The partitions with a replica on it therefore accept no new data, also as copies, while
+ * that backlog is at its limit.
  */
 public final class ShortageGuard {
   static final long INTERVAL_MILLIS = 500;
   private static final long ANNOUNCEMENT_LIFETIME_MILLIS = 4 * INTERVAL_MILLIS;
+
+  /**
+   * A backlog is stored in the log, a segment, the feed and the patient's rows, and so is what the
+   * node has not flushed yet. It also grows until its refusal is announced.
+   */
+  private static final int BACKLOG_SPACE_FACTOR = 16;
+
+  /** A backlog leaves this fraction of the disk's reserve for removals. */
+  private static final int BACKLOG_RESERVE_DIVISOR = 10;
 
   private static final RecordCodec<Announcement> ANNOUNCEMENT_CODEC =
       RecordCodec.of(Announcement.class);
@@ -56,18 +70,26 @@ public final class ShortageGuard {
   /** The nodes whose latest response says that a partition which they lead requires this node. */
   private final Set<Integer> requiringNodes = new HashSet<>();
 
+  /** By node, the size of the entries that its leaders withhold from this node. */
+  private final Map<Integer, Long> withheldBytesByNode = new HashMap<>();
+
   private boolean hasAnnouncedShortage;
 
   /** {@code shortage} is null if it has ended. */
-  private record Announcement(@Nullable Shortage shortage, boolean isRequired) {}
+  private record Announcement(
+      @Nullable Shortage shortage, boolean isRequired, boolean hasFullBacklog) {}
 
-  private record Response(boolean isRequired) {}
+  private record Response(boolean isRequired, long withheldBytes) {}
 
   private record NodeShortage(
-      int node, Shortage shortage, boolean isRequired, long receivedMillis) {
+      int node,
+      Shortage shortage,
+      boolean isRequired,
+      boolean hasFullBacklog,
+      long receivedMillis) {
     boolean blocksPartition(List<Integer> replicaNodes) {
-      return isRequired
-          && (shortage.kind() == Shortage.Kind.DISK_RESERVE || replicaNodes.contains(node));
+      return (isRequired && shortage.kind() == Shortage.Kind.DISK_RESERVE)
+          || ((isRequired || hasFullBacklog) && replicaNodes.contains(node));
     }
 
     String describe() {
@@ -75,7 +97,8 @@ public final class ShortageGuard {
           + node
           + " "
           + shortage.description()
-          + (isRequired ? ", and a partition has no majority without it" : "");
+          + (isRequired ? ", and a partition has no majority without it" : "")
+          + (hasFullBacklog ? ", and has no space to catch up on more log entries" : "");
     }
   }
 
@@ -94,12 +117,13 @@ public final class ShortageGuard {
     this.view = view;
     this.config = config;
     this.replicas = replicas;
-    copies = new CopyAdmission(loop, rpc, view, config.disk());
+    copies = new CopyAdmission(loop, rpc, view, config.disk(), this::findBacklogRefusal);
     rpc.registerHandler(
         RpcTypes.ANNOUNCE_SHORTAGE,
         (node, bytes) -> {
           recordAnnouncement(node, ANNOUNCEMENT_CODEC.decode(bytes));
-          return completedFuture(RESPONSE_CODEC.encode(new Response(requiresNode(node))));
+          return completedFuture(
+              RESPONSE_CODEC.encode(new Response(requiresNode(node), sumWithheldBytes(node))));
         });
   }
 
@@ -118,6 +142,22 @@ public final class ShortageGuard {
               .filter(shortage -> shortage.blocksPartition(replicaNodes))
               .toList();
     }
+    return createRefusal(partition, causes);
+  }
+
+  /** Returns the error for a copy of a patient's data in {@code partition}, or null. */
+  private @Nullable ApiException findBacklogRefusal(int partition) {
+    return shortagesByNode.isEmpty()
+        ? null
+        : createRefusal(
+            partition,
+            view.getReplicaNodes(partition).stream()
+                .map(shortagesByNode::get)
+                .filter(shortage -> shortage != null && shortage.hasFullBacklog)
+                .toList());
+  }
+
+  private static @Nullable ApiException createRefusal(int partition, List<NodeShortage> causes) {
     return causes.isEmpty()
         ? null
         : new ApiException(
@@ -126,6 +166,16 @@ public final class ShortageGuard {
                 + partition
                 + " accepts no new data: "
                 + causes.stream().map(NodeShortage::describe).collect(Collectors.joining("; ")));
+  }
+
+  /**
+   * Returns whether this node's disk is full, and its remaining space is kept for the failure of
+   * another replica.
+   */
+  boolean isSavingSpace() {
+    RaftHost.LogStatus log = host.getLogStatus();
+    NodeShortage own = shortagesByNode.get(view.getLocalNode());
+    return log.isDiskFull() && !log.isDiskExhausted() && own != null && !own.isRequired;
   }
 
   void schedule() {
@@ -153,7 +203,11 @@ public final class ShortageGuard {
       shortagesByNode.put(
           node,
           new NodeShortage(
-              node, announcement.shortage, announcement.isRequired, loop.getMonotonicMillis()));
+              node,
+              announcement.shortage,
+              announcement.isRequired,
+              announcement.hasFullBacklog,
+              loop.getMonotonicMillis()));
     }
   }
 
@@ -164,6 +218,25 @@ public final class ShortageGuard {
         .map(replica -> replica.getGroup().getStatus())
         .filter(status -> status.voters().stream().anyMatch(voter -> voter.node() == node))
         .anyMatch(status -> 2 * countWorkingVoters(status) <= status.voters().size());
+  }
+
+  /** Returns the size of the entries that this shard's leaders withhold from {@code node}. */
+  private long sumWithheldBytes(int node) {
+    return replicas.values().stream()
+        .filter(PartitionReplica::isLeader)
+        .flatMap(replica -> replica.getGroup().getStatus().followers().entrySet().stream())
+        .filter(follower -> follower.getKey().node() == node)
+        .mapToLong(follower -> follower.getValue().withheldBytes())
+        .sum();
+  }
+
+  /** A refusal would save nothing if the backlog already exceeds the free space. */
+  private boolean hasFullBacklog(DiskSpace space) {
+    long withheldBytes = withheldBytesByNode.values().stream().mapToLong(Long::longValue).sum();
+    long usableBytes = space.freeBytes() - space.reserveBytes() / BACKLOG_RESERVE_DIVISOR;
+    return withheldBytes > 0
+        && BACKLOG_SPACE_FACTOR * withheldBytes > usableBytes
+        && withheldBytes < space.freeBytes();
   }
 
   /** Counts the voters that keep up with the log and have the disk space to continue. */
@@ -185,25 +258,37 @@ public final class ShortageGuard {
 
   /** An exhausted disk takes no entries, so a refusal would save nothing. */
   private void announceShortage(@Nullable Shortage shortage) {
-    boolean isRequired =
+    boolean canStoreEntries =
         shortage != null
             && shortage.kind() != Shortage.Kind.MEMORY
-            && !requiringNodes.isEmpty()
             && !host.getLogStatus().isDiskExhausted();
-    byte[] request = ANNOUNCEMENT_CODEC.encode(new Announcement(shortage, isRequired));
+    byte[] request =
+        ANNOUNCEMENT_CODEC.encode(
+            new Announcement(
+                shortage,
+                canStoreEntries && !requiringNodes.isEmpty(),
+                canStoreEntries
+                    && config.disk().findSpace().filter(this::hasFullBacklog).isPresent()));
     requiringNodes.retainAll(view.getNodes());
+    withheldBytesByNode.keySet().retainAll(view.getNodes());
     for (int node : view.getNodes()) {
       Futures.onComplete(
           loop,
           rpc.callAllShards(node, RpcTypes.ANNOUNCE_SHORTAGE, request, INTERVAL_MILLIS),
-          responses -> {
-            if (responses.stream().map(RESPONSE_CODEC::decode).anyMatch(Response::isRequired)) {
+          encoded -> {
+            List<Response> responses = encoded.stream().map(RESPONSE_CODEC::decode).toList();
+            withheldBytesByNode.put(
+                node, responses.stream().mapToLong(Response::withheldBytes).sum());
+            if (responses.stream().anyMatch(Response::isRequired)) {
               requiringNodes.add(node);
             } else {
               requiringNodes.remove(node);
             }
           },
-          _ -> requiringNodes.remove(node));
+          _ -> {
+            requiringNodes.remove(node);
+            withheldBytesByNode.remove(node);
+          });
     }
   }
 }

@@ -42,6 +42,11 @@ final class FollowerLink {
   private long sentCommitIndex;
   private long confirmedSequence;
   private long responseMillis;
+  private long withheldBytes;
+
+  /** The log is about to lose the entries up to this index. */
+  private long erasedIndex;
+
   private int attempt;
   private boolean isSearching;
   private boolean isReading;
@@ -109,7 +114,8 @@ final class FollowerLink {
         matchIndex,
         Math.max(0, log.getCommitIndex() - matchIndex),
         getSilenceMillis(),
-        isCaughtUp());
+        isCaughtUp(),
+        withheldBytes);
   }
 
   /** Returns the index up to which this link needs no entry in memory. */
@@ -146,6 +152,18 @@ final class FollowerLink {
     }
   }
 
+  /** Makes {@link #sendErasedEntries} send those up to {@code index}. */
+  void prepareErasure(long index) {
+    erasedIndex = Math.max(erasedIndex, index);
+  }
+
+  /** Without these entries the member would need a snapshot, for which a full disk has no space. */
+  void sendErasedEntries(long maxIndex) {
+    if (!isDiskExhausted) {
+      sendEntries(Math.min(maxIndex, erasedIndex));
+    }
+  }
+
   boolean lacksCommitIndex() {
     return !isSearching && Math.min(log.getCommitIndex(), nextIndex - 1) > sentCommitIndex;
   }
@@ -163,6 +181,10 @@ final class FollowerLink {
             || (matchIndex < log.getLastIndex() && matchIndex == matchIndexAtHeartbeat))) {
       requestPosition();
     }
+    withheldBytes =
+        isDiskFull && nextIndex > log.getBaseIndex()
+            ? log.sumBytes(nextIndex, log.getLastIndex())
+            : 0;
     isKeepingUp = commitIndexAtHeartbeat > 0 && matchIndex >= commitIndexAtHeartbeat;
     matchIndexAtHeartbeat = matchIndex;
     requiredAppliedIndex = Math.max(requiredAppliedIndex, commitIndexAtHeartbeat);

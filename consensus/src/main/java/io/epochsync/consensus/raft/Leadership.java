@@ -239,9 +239,12 @@ final class Leadership {
     }
     sentSequence += isHeartbeatDue ? 1 : 0;
     for (FollowerLink link : links) {
-      // A member that is low on space gets entries only if they cannot commit without it.
+      // A member that is low on space gets entries only if they cannot commit without it, or
+      // before their erasure.
       if (!link.isDiskFull() || !hasQuorumWithSpace) {
         link.sendEntries(releasedIndex);
+      } else {
+        link.sendErasedEntries(releasedIndex);
       }
       if (isHeartbeatDue) {
         link.sendHeartbeat(sentSequence);

@@ -113,6 +113,10 @@ final class LogCompactor {
             : findFirstSegmentToKeep(context.config().retentionFactor());
     for (Erasure erasure : erasures) {
       wal.endSegment(erasure.lastSegment());
+      for (Replica replica : replicas.values()) {
+        long lastIndex = replica.getLog().findLastIndexBefore(erasure.lastSegment() + 1);
+        replica.getLinks().forEach(link -> link.prepareErasure(lastIndex));
+      }
       preferredSegment = Math.max(preferredSegment, erasure.lastSegment() + 1);
       if (isGraceOver(erasure.startMillis())) {
         requiredSegment = Math.max(requiredSegment, erasure.lastSegment() + 1);

@@ -56,6 +56,18 @@ final class DiskFaultTest {
   }
 
   @Test
+  void followerThatIsLowOnSpaceGetsItsMissedEntriesBeforeTheirErasure() {
+    follower.machine.getDisk().limitFreeBytes(2_000);
+    cluster.scheduler.runFor(3_000);
+    long index = cluster.writeEntries(1);
+    cluster.await(leader.getHost().eraseLog(0, index));
+
+    cluster.getNode(1).machine.killProcess();
+    cluster.scheduler.runFor(3_000);
+    assertThat(cluster.writeEntries(1)).isEqualTo(index + 1);
+  }
+
+  @Test
   void leaderWithFullDiskHandsOver() {
     leader.machine.getDisk().limitFreeBytes(0);
     cluster.waitUntil("the leader steps down", () -> !leader.getReplica().isLeader());

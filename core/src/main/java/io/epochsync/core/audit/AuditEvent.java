@@ -90,7 +90,9 @@ public record AuditEvent(
           case AccessOperation.ReleaseLegalHold _ -> Action.LEGAL_HOLD_RELEASED;
           case AccessOperation.SetLegalHold hold ->
               hold.isActive() ? Action.LEGAL_HOLD_PLACED : Action.LEGAL_HOLD_RELEASED;
-          case AccessOperation.RecordStatus _,
+          case AccessOperation.AwaitCopies _,
+              AccessOperation.AwaitHome _,
+              AccessOperation.RecordStatus _,
               AccessOperation.ResendSuspension _,
               AccessOperation.AddReviewPartition _ ->
               throw new IllegalArgumentException("request " + request.id() + " changes nothing");

@@ -170,6 +170,12 @@ public sealed interface Command {
   /** Ends a handoff whose recipients have all chunks. */
   record FinishHandoff(long id) implements Command {}
 
+  /**
+   * Ends a handoff whose new home, if it has one, has all chunks. The mirrors that lack chunks get
+   * their copy from a later handoff, after the operations that wait in the patient's directory.
+   */
+  record CancelHandoff(long id) implements Command {}
+
   /** Drops outbox fragments that their destinations have committed. */
   record Trim(List<OutboxPosition> positions) implements Command {}
 

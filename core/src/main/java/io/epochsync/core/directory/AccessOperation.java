@@ -36,6 +36,15 @@ public sealed interface AccessOperation {
   record AssignPatient(List<TeamRef> teams, @Nullable Long sourceVersion)
       implements AccessOperation {}
 
+  /**
+   * Replaces an assignment or a creation that has {@code result} but for the copies of a canceled
+   * handoff. It hands the patient off to the teams that still lack it.
+   */
+  record AwaitCopies(AccessResult result) implements AccessOperation {}
+
+  /** Changes nothing. Like a purge, it makes a handoff that lacks disk space serve the home. */
+  record AwaitHome() implements AccessOperation {}
+
   /** Purges {@code records}, or the whole patient if there are none. */
   record PurgePatient(String purge, List<String> records, @Nullable String reference)
       implements AccessOperation {}

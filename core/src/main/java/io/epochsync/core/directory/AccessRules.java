@@ -68,6 +68,10 @@ final class AccessRules {
         }
         yield startAssignment(entry, repeat.original(), isRepeat, true);
       }
+      case AccessOperation.AwaitCopies(AccessResult result) ->
+          resumeHandoff(entry, result.outcome());
+      case AccessOperation.AwaitHome _ ->
+          Progress.finish(AccessOutcome.of(AccessOutcome.Status.UNCHANGED, 0));
       case AccessOperation.PurgePatient purge ->
           patient == null
               ? Progress.finish(AccessOutcome.of(AccessOutcome.Status.PATIENT_UNKNOWN, 0))
@@ -244,14 +248,35 @@ final class AccessRules {
       sender.sendMessage(old.home().partition(), new Message.Move(reassign));
       return Progress.await(outcome, 1, null, List.of());
     }
-    sender.sendMessage(old.home().partition(), reassign);
+    List<String> absentTeams = Objects.requireNonNullElse(entry.absentTeams, List.of());
+    long evictionCount = lost.stream().filter(team -> !absentTeams.contains(team.name())).count();
+    sendReassignment(entry, old.home(), reassign);
     // The reviewers of a lost team read from the home, also if that stays.
     List<TeamRef> fenced =
         lost.isEmpty() || featureLevel.getAsInt() < FeatureLevel.DEPENDENT_WRITES
             ? lost
             : Lists.union(lost, List.of(old.home()));
     return Progress.await(
-        outcome, teams.size() + lost.size(), lost.isEmpty() ? null : home, fenced);
+        outcome, teams.size() + (int) evictionCount, lost.isEmpty() ? null : home, fenced);
+  }
+
+  /** Does nothing if a later assignment or a purge has made the missing copies unnecessary. */
+  private Progress resumeHandoff(DirectoryEntry entry, AccessOutcome outcome) {
+    if (entry.absentTeams == null) {
+      return Progress.finish(outcome);
+    }
+    Assignment assignment = Objects.requireNonNull(entry.patient).assignment();
+    TeamRef home = assignment.home();
+    sendReassignment(entry, home, new Message.Reassign(home.name(), entry.target.id(), assignment));
+    return Progress.await(outcome, assignment.teams().size(), null, List.of());
+  }
+
+  private void sendReassignment(DirectoryEntry entry, TeamRef home, Message.Reassign reassign) {
+    List<String> absentTeams = entry.absentTeams;
+    entry.absentTeams = null;
+    sender.sendMessage(
+        home.partition(),
+        absentTeams == null ? reassign : new Message.Resume(reassign, absentTeams));
   }
 
   /** Returns the outcome of {@code purge} if it does not run, or null. */

@@ -326,12 +326,26 @@ public final class Directory {
     entry.markDirty();
   }
 
+  /** Takes the teams that a canceled handoff of {@code patient} has left without a copy. */
+  public void receiveAbsence(String patient, List<String> teams) {
+    DirectoryEntry entry = Objects.requireNonNull(findEntry(Target.ofPatient(patient)));
+    entry.absentTeams =
+        Lists.union(Objects.requireNonNullElse(entry.absentTeams, List.of()), teams);
+    entry.markDirty();
+  }
+
+  /** Returns whether a removal or a legal hold waits for the running request of {@code patient}. */
+  public boolean hasUrgentRequest(String patient) {
+    DirectoryEntry entry = findEntry(Target.ofPatient(patient));
+    return entry != null && entry.hasUrgentRequest();
+  }
+
   public void receiveReport(Target target, long timeMillis) {
     DirectoryEntry entry = Objects.requireNonNull(findEntry(target));
     Progress progress =
         Objects.requireNonNull(entry.progress, () -> target + " has a report but no operation");
     int awaitedReports = progress.awaitedReports() - 1;
-    TeamRef pendingHome = progress.pendingHome();
+    TeamRef pendingHome = entry.absentTeams == null ? progress.pendingHome() : null;
     if (awaitedReports == 0 && pendingHome != null) {
       // Only now has every mirror applied all changes of the old home.
       sender.sendMessage(
@@ -375,6 +389,9 @@ public final class Directory {
 
   private Progress startHead(DirectoryEntry entry, long timeMillis) {
     AccessRequest request = entry.queue.getFirst();
+    if (request.operation() instanceof AccessOperation.AwaitCopies) {
+      return rules.start(entry, request, false, timeMillis);
+    }
     boolean isRepeat = entry.recentRequestIds.contains(request.id());
     if (isRepeat && calls.findOperation(entry, request.id()) != null) {
       return Progress.finish(AccessOutcome.of(AccessOutcome.Status.RESULT_EXPIRED, 0));
@@ -410,6 +427,8 @@ public final class Directory {
     if (request.operation() instanceof AccessOperation.PurgePatient purge
         && purge.purge().equals(outcome.purge())) {
       result = finishPurge(entry, purge, outcome, timeMillis);
+    } else if (request.operation() instanceof AccessOperation.AwaitCopies(AccessResult deferred)) {
+      result = deferred;
     } else {
       result = new AccessResult(outcome, entry.listTeams(request.operation()), List.of());
       if (outcome.status() == AccessOutcome.Status.CHANGED
@@ -417,11 +436,31 @@ public final class Directory {
         auditLog.append(AuditEvent.ofRequest(entry.target, request, timeMillis));
       }
     }
-    calls.recordResult(entry, request.id(), result);
     entry.queue = List.copyOf(entry.queue.subList(1, entry.queue.size()));
     entry.progress = null;
     entry.findings = null;
-    listener.onRequestFinished(request.id(), result.outcome());
+    if (entry.absentTeams != null && confirmsCopies(request.operation(), outcome)) {
+      entry.queue =
+          Lists.append(
+              entry.queue,
+              new AccessRequest(
+                  request.id(), request.actor(), new AccessOperation.AwaitCopies(result)));
+    } else {
+      calls.recordResult(entry, request.id(), result);
+      listener.onRequestFinished(request.id(), result.outcome());
+    }
+  }
+
+  /** Returns whether {@code outcome} tells the caller that each of its teams has the patient. */
+  private static boolean confirmsCopies(AccessOperation operation, AccessOutcome outcome) {
+    return outcome.status() != AccessOutcome.Status.OUTDATED
+        && switch (operation.getOriginal()) {
+          case AccessOperation.AssignPatient _,
+              AccessOperation.CreatePatient _,
+              AccessOperation.AwaitCopies _ ->
+              true;
+          default -> false;
+        };
   }
 
   /** Records {@code purge} unless its ID is known, even if an earlier purge removed the data. */
@@ -438,6 +477,7 @@ public final class Directory {
     PatientEntry patient = Objects.requireNonNull(entry.patient);
     if (purge.records().isEmpty() && !patient.isPurged()) {
       entry.patient = patient.withPurge(purge.purge());
+      entry.absentTeams = null;
       changeListener.onPatientChanged(entry.toPatientListing());
     }
     return describePurge(entry, purge, outcome);

@@ -52,6 +52,12 @@ final class DirectoryEntry extends PagedValue<DirectoryEntry.Row> {
    */
   List<Integer> reviewPartitions = List.of();
 
+  /**
+   * The patient's teams that a canceled handoff has left without a copy, or null. Unless it is
+   * null, the home is pending, and the queue has a request that will resume the handoff.
+   */
+  @Nullable List<String> absentTeams;
+
   record Row(
       Target target,
       @Nullable PatientEntry patient,
@@ -67,7 +73,8 @@ final class DirectoryEntry extends PagedValue<DirectoryEntry.Row> {
       @Nullable List<TeamRef> versionedTeams,
       @Nullable Long versionedHistoryId,
       @Nullable Boolean isCreatedWhileClosed,
-      @Nullable List<Integer> reviewPartitions) {}
+      @Nullable List<Integer> reviewPartitions,
+      @Nullable List<String> absentTeams) {}
 
   DirectoryEntry(Target target) {
     this.target = target;
@@ -83,6 +90,7 @@ final class DirectoryEntry extends PagedValue<DirectoryEntry.Row> {
     lastTeams = row.lastTeams;
     suspendedTeams = row.suspendedTeams;
     legalHold = row.legalHold;
+    absentTeams = row.absentTeams;
     versionedTeams = row.versionedTeams;
     versionedHistoryId = row.versionedHistoryId;
     isCreatedWhileClosed = Objects.requireNonNullElse(row.isCreatedWhileClosed, false);
@@ -100,6 +108,26 @@ final class DirectoryEntry extends PagedValue<DirectoryEntry.Row> {
       return Objects.requireNonNullElse(suspendedTeams, user.teams());
     }
     return patient == null ? List.of() : patient.assignment().teams();
+  }
+
+  /** Returns whether a removal or a legal hold waits behind the running request of a patient. */
+  boolean hasUrgentRequest() {
+    List<TeamRef> teams = patient == null ? List.of() : patient.assignment().teams();
+    return queue.stream()
+        .skip(1)
+        .anyMatch(
+            request ->
+                switch (request.operation().getOriginal()) {
+                  // A single team that awaits its copy has no access to lose.
+                  case AccessOperation.AssignPatient assign ->
+                      teams.size() > 1 && !assign.teams().containsAll(teams);
+                  case AccessOperation.PurgePatient _,
+                      AccessOperation.AwaitHome _,
+                      AccessOperation.SetLegalHold _,
+                      AccessOperation.ReleaseLegalHold _ ->
+                      true;
+                  default -> false;
+                });
   }
 
   Directory.PatientListing toPatientListing() {
@@ -136,7 +164,8 @@ final class DirectoryEntry extends PagedValue<DirectoryEntry.Row> {
         versionedTeams,
         versionedHistoryId,
         isCreatedWhileClosed ? Boolean.TRUE : null,
-        reviewPartitions.isEmpty() ? null : reviewPartitions);
+        reviewPartitions.isEmpty() ? null : reviewPartitions,
+        absentTeams);
   }
 
   @Override

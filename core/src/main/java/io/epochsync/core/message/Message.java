@@ -34,6 +34,18 @@ public sealed interface Message {
    */
   record Move(Reassign reassign) implements Message {}
 
+  /** From the home, after it has canceled a handoff: the announced mirror gets no further chunk. */
+  record Withdraw(HandoffKey key) implements Message {}
+
+  /**
+   * From the home or a mirror to the directory, before its report: a handoff was canceled, so the
+   * home stays pending, and {@code teams} have no copy.
+   */
+  record ReportAbsence(String patient, List<String> teams) implements Message {}
+
+  /** As {@link Reassign}, after a canceled handoff has left {@code absentTeams} without a copy. */
+  record Resume(Reassign reassign, List<String> absentTeams) implements Message {}
+
   /** From the home to a mirror that keeps the patient: all earlier changes have arrived. */
   record Barrier(String team, String patient, Assignment assignment) implements Message {}
 

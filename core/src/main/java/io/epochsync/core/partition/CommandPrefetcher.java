@@ -67,14 +67,8 @@ record CommandPrefetcher(
           prefetchListing(announcement.patient(), announcement.summary().assignment());
         }
       }
-      case Command.FinishHandoff finish -> {
-        PatientCopy source =
-            partition.store.attempt(
-                prefetch, () -> partition.getOutgoingHandoffs().findSourceCopy(finish.id()));
-        if (source != null) {
-          prefetchListing(source.getPatient(), source.getAssignment());
-        }
-      }
+      case Command.FinishHandoff finish -> prefetchHandoff(finish.id());
+      case Command.CancelHandoff cancel -> prefetchHandoff(cancel.id());
       case Command.Submit submit -> prefetchTarget(submit.target(), submit.request());
       case Command.Restore restore -> restore.items().forEach(this::prefetchItem);
       case Command.SubmitCall call -> prefetchCommand(call.submit());
@@ -96,6 +90,14 @@ record CommandPrefetcher(
           Command.SetLateNotes _,
           Command.TruncateExport _,
           Command.Truncate _ -> {}
+    }
+  }
+
+  private void prefetchHandoff(long id) {
+    PatientCopy source =
+        partition.store.attempt(prefetch, () -> partition.getOutgoingHandoffs().findSourceCopy(id));
+    if (source != null) {
+      prefetchListing(source.getPatient(), source.getAssignment());
     }
   }
 
@@ -122,6 +124,8 @@ record CommandPrefetcher(
       }
       case Message.Evict evict -> prefetchPatient(evict.team(), evict.patient());
       case Message.Reassign reassign -> prefetchReassignment(reassign);
+      case Message.Resume resume -> prefetchReassignment(resume.reassign());
+      case Message.ReportAbsence report -> prefetchTarget(Target.ofPatient(report.patient()));
       case Message.Move move -> prefetchReassignment(move.reassign());
       case Message.PurgeRecords purge when featureLevel < FeatureLevel.DEPENDENT_WRITES ->
           prefetchHome(purge.team(), purge.patient(), image -> image.loadRecords(purge.records()));
@@ -136,6 +140,7 @@ record CommandPrefetcher(
       case Message.Report report -> prefetchTarget(report.target());
       case Message.ReportFindings report -> prefetchTarget(Target.ofPatient(report.patient()));
       case Message.Announce _,
+          Message.Withdraw _,
           Message.PurgeExport _,
           Message.AnnounceHeld _,
           Message.Grant _,

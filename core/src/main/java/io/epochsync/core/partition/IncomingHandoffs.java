@@ -55,6 +55,24 @@ final class IncomingHandoffs {
     return announced == null ? null : announced.announcement;
   }
 
+  /** Returns the pending announcement of {@code patient} to {@code team}, or null. */
+  Message.@Nullable Announce findAnnouncement(String team, String patient) {
+    return announcements.values().stream()
+        .map(Announced::announcement)
+        .filter(other -> other.patient().equals(patient) && other.key().team().equals(team))
+        .findAny()
+        .orElse(null);
+  }
+
+  /** Deletes the chunks of {@code key}, and returns its announcement, or null if it has ended. */
+  Message.@Nullable Announce withdrawAnnouncement(HandoffKey key) {
+    Staging staging = stagings.get(key);
+    if (staging != null) {
+      staging.rows.captureDeletion(partition.changes.getNextCheckpoint());
+    }
+    return announcements.containsKey(key) ? removeAnnouncement(key).announcement : null;
+  }
+
   void addAnnouncement(Message.Announce announcement, @Nullable HeldTotals held) {
     Announced announced = new Announced(announcement, held);
     announcements.put(announcement.key(), announced);

@@ -3,6 +3,7 @@ package io.epochsync.core.partition;
 import io.epochsync.core.command.PurgeDecision;
 import io.epochsync.core.directory.Target;
 import io.epochsync.core.export.ExportEvent;
+import io.epochsync.core.message.HandoffKey;
 import io.epochsync.core.message.Message;
 import io.epochsync.core.model.FeatureLevel;
 import io.epochsync.core.model.Lists;
@@ -51,8 +52,12 @@ final class MessageApplier {
           partition.incomingHandoffs.addAnnouncement(announcement, null);
       case Message.AnnounceHeld announced ->
           partition.incomingHandoffs.addAnnouncement(announced.announcement(), announced.held());
-      case Message.Reassign reassign -> reassignPatient(reassign, false);
-      case Message.Move move -> reassignPatient(move.reassign(), true);
+      case Message.Withdraw(HandoffKey key) -> withdrawAnnouncement(key);
+      case Message.ReportAbsence report ->
+          partition.getDirectory().receiveAbsence(report.patient(), report.teams());
+      case Message.Reassign reassign -> reassignPatient(reassign, false, List.of());
+      case Message.Move move -> reassignPatient(move.reassign(), true, List.of());
+      case Message.Resume resume -> reassignPatient(resume.reassign(), false, resume.absentTeams());
       case Message.Barrier barrier ->
           updateCopy(
               barrier.team(),
@@ -63,6 +68,11 @@ final class MessageApplier {
               activate.team(),
               activate.patient(),
               (team, copy) -> copy.setAssignment(PatientCopy.Role.HOME, copy.getAssignment()));
+      // A purge also reaches the teams that a canceled handoff has left without a copy.
+      case Message.Evict evict when evict.isPurge() && lacksCopy(evict.team(), evict.patient()) ->
+          reportPatient(evict.patient());
+      case Message.PurgeRecords purge when lacksCopy(purge.team(), purge.patient()) ->
+          reportPatient(purge.patient());
       case Message.Evict evict ->
           updateCopy(
               evict.team(),
@@ -153,16 +163,56 @@ final class MessageApplier {
   /**
    * A home that keeps the patient reports only now, so that no later operation can overtake this.
    */
-  void finishHandoff(long id, long timeMillis) {
+  void endHandoff(long id, boolean isCanceled, long timeMillis) {
     Handoff.Plan plan = partition.getOutgoingHandoffs().removeHandoff(id);
-    if (plan != null) {
-      partition.getHeldListing().finishHandoff(plan.patient(), id, timeMillis);
+    if (plan == null) {
+      return;
     }
-    if (plan != null && plan.finalRole() != null) {
-      PatientCopy.Role role = plan.finalRole();
+    partition.getHeldListing().finishHandoff(plan.patient(), id, timeMillis);
+    if (isCanceled) {
+      withdrawMirrors(plan);
+    }
+    if (plan.finalRole() == null) {
+      // No purge would stop the reads of the evicted copy from now on.
+      Team team = partition.getOrCreateTeam(plan.home());
+      partition.listener.onRemoval(team, team.createReadRemoval(plan.patient()));
+    } else {
+      PatientCopy.Role role = isCanceled ? PatientCopy.Role.PENDING_HOME : plan.finalRole();
       updateCopy(
           plan.home(), plan.patient(), (_, home) -> home.setAssignment(role, home.getAssignment()));
     }
+  }
+
+  private void withdrawMirrors(Handoff.Plan plan) {
+    for (Handoff.Recipient recipient : plan.recipients()) {
+      if (recipient.role() == PatientCopy.Role.MIRROR) {
+        TeamRef team = recipient.team();
+        HandoffKey key = new HandoffKey(partition.config.partition(), plan.id(), team.name());
+        partition.sendMessage(team.partition(), new Message.Withdraw(key));
+      }
+    }
+    if (plan.finalRole() != null) {
+      // The home stays pending even if each mirror turns out to have all chunks.
+      sendToDirectory(plan.patient(), new Message.ReportAbsence(plan.patient(), List.of()));
+    }
+  }
+
+  /** A team that has all chunks has reported already. */
+  private void withdrawAnnouncement(HandoffKey key) {
+    Message.Announce announcement = partition.incomingHandoffs.withdrawAnnouncement(key);
+    if (announcement != null) {
+      String patient = announcement.patient();
+      sendToDirectory(patient, new Message.ReportAbsence(patient, List.of(key.team())));
+      reportPatient(patient);
+    }
+  }
+
+  private boolean lacksCopy(String team, String patient) {
+    return partition.findCopy(team, patient) == null;
+  }
+
+  private void reportPatient(String patient) {
+    sendToDirectory(patient, new Message.Report(Target.ofPatient(patient)));
   }
 
   /** Applies {@code update} to a team, which then reports to the directory of {@code target}. */
@@ -205,13 +255,15 @@ final class MessageApplier {
         });
   }
 
-  private void reassignPatient(Message.Reassign reassign, boolean isMove) {
+  private void reassignPatient(
+      Message.Reassign reassign, boolean isMove, List<String> absentTeams) {
     String patient = reassign.patient();
     Team team = partition.getOrCreateTeam(reassign.team());
     PatientCopy home = getCopy(team, patient);
     Handoff.Plan plan =
         new Reassignment(partition, home, reassign.assignment())
-            .notifyTeams(isMove ? PatientCopy.Role.HOME : PatientCopy.Role.PENDING_HOME);
+            .notifyTeams(
+                isMove ? PatientCopy.Role.HOME : PatientCopy.Role.PENDING_HOME, absentTeams);
     boolean hasHandoff = !plan.recipients().isEmpty();
     if (plan.finalRole() == PatientCopy.Role.PENDING_HOME) {
       // The reviewers of a team that loses the patient read from this copy too. A review can
@@ -232,7 +284,7 @@ final class MessageApplier {
     }
     partition.listener.onTeamChanged(team);
     if (!isMove && (!hasHandoff || plan.finalRole() == null)) {
-      sendToDirectory(patient, new Message.Report(Target.ofPatient(patient)));
+      reportPatient(patient);
       if (plan.finalRole() != PatientCopy.Role.HOME) {
         partition.listener.onRemovalReported(partition.getOutbox(getDirectoryPartition(patient)));
       }
@@ -333,12 +385,16 @@ final class MessageApplier {
     if (team != null) {
       partition.listener.onRemoval(team, team.invalidateReads(purge.patient()));
     }
-    sendToDirectory(purge.patient(), new Message.Report(Target.ofPatient(purge.patient())));
+    for (String name : partition.getOutgoingHandoffs().listFormerHomes(purge.patient())) {
+      Team formerHome = partition.getOrCreateTeam(name);
+      partition.listener.onRemoval(formerHome, formerHome.invalidateReads(purge.patient()));
+    }
+    reportPatient(purge.patient());
   }
 
   /** Does nothing unless {@code copy} is the home. */
   private void sendToMirrors(PatientCopy copy, Function<String, Message> messageFactory) {
-    if (copy.getRole() == PatientCopy.Role.HOME) {
+    if (copy.getRole() != PatientCopy.Role.MIRROR) {
       for (TeamRef mirror : copy.getMirrors()) {
         partition.sendMessage(mirror.partition(), messageFactory.apply(mirror.name()));
       }

@@ -32,6 +32,19 @@ public final class OutgoingHandoffs {
             handoff.findEvictedCopy(), () -> getHome(handoff.getPlan()));
   }
 
+  public boolean containsHandoff(long id) {
+    return handoffs.containsKey(id);
+  }
+
+  /** Returns the teams that keep an evicted copy of {@code patient} for a handoff. */
+  List<String> listFormerHomes(String patient) {
+    return handoffs.values().stream()
+        .map(Handoff::getPlan)
+        .filter(plan -> plan.finalRole() == null && plan.patient().equals(patient))
+        .map(Handoff.Plan::home)
+        .toList();
+  }
+
   void load(Store store) {
     Table.HANDOFF.loadRows(
         store,

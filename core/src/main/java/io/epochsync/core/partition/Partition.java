@@ -287,6 +287,18 @@ public final class Partition {
     return outgoingHandoffs;
   }
 
+  /** Returns the handoff that will make {@code team} the home of {@code patient}, or null. */
+  public Message.@Nullable Announce findAnnouncedHome(String team, String patient) {
+    PatientCopy copy = findCopy(team, patient);
+    if (copy != null && copy.getRole() != PatientCopy.Role.MIRROR) {
+      return null;
+    }
+    Message.Announce announcement = incomingHandoffs.findAnnouncement(team, patient);
+    return announcement == null || announcement.summary().role() == PatientCopy.Role.MIRROR
+        ? null
+        : announcement;
+  }
+
   public HeldListing getHeldListing() {
     return heldListing;
   }
@@ -573,7 +585,9 @@ public final class Partition {
       case Command.StageChunk stage -> {
         return incomingHandoffs.stageChunk(stage, messageApplier::adoptContent);
       }
-      case Command.FinishHandoff finish -> messageApplier.finishHandoff(finish.id(), timeMillis);
+      case Command.FinishHandoff finish ->
+          messageApplier.endHandoff(finish.id(), false, timeMillis);
+      case Command.CancelHandoff cancel -> messageApplier.endHandoff(cancel.id(), true, timeMillis);
       case Command.StartTerm start ->
           timeline.startTerm(
               new Timeline.Position(start.timelineId(), appliedIndex),

@@ -17,9 +17,9 @@ import org.jspecify.annotations.Nullable;
 record Reassignment(Partition partition, PatientCopy home, Assignment assignment) {
   /**
    * Sends one message to each other old or new team, which follows all earlier changes. The result
-   * has no recipients if no team awaits content.
+   * has no recipients if no team awaits content. The old {@code absentTeams} have no copy.
    */
-  Handoff.Plan notifyTeams(PatientCopy.Role newHomeRole) {
+  Handoff.Plan notifyTeams(PatientCopy.Role newHomeRole, List<String> absentTeams) {
     Assignment old = home.getAssignment();
     String patient = home.getPatient();
     boolean sendsImages = partition.getFeatureLevel() == FeatureLevel.INITIAL;
@@ -28,11 +28,14 @@ record Reassignment(Partition partition, PatientCopy home, Assignment assignment
     for (TeamRef team :
         Lists.subtract(Lists.union(old.teams(), assignment.teams()), List.of(old.home()))) {
       int destination = team.partition();
+      boolean hasCopy = old.teams().contains(team) && !absentTeams.contains(team.name());
       boolean isNewHome = team.equals(assignment.home());
       PatientCopy.Role role = isNewHome ? newHomeRole : PatientCopy.Role.MIRROR;
       if (!assignment.teams().contains(team)) {
-        partition.sendMessage(destination, new Message.Evict(team.name(), patient, false));
-      } else if (!isNewHome && old.teams().contains(team)) {
+        if (hasCopy) {
+          partition.sendMessage(destination, new Message.Evict(team.name(), patient, false));
+        }
+      } else if (!isNewHome && hasCopy) {
         partition.sendMessage(destination, new Message.Barrier(team.name(), patient, assignment));
       } else if (sendsImages) {
         partition.sendMessage(

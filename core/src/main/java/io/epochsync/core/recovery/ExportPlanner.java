@@ -41,7 +41,12 @@ public record ExportPlanner(Partition state, ExportCursor cursor, int maxBytes, 
 
   /** Returns the plan of a page that has only {@code home}, or no record if that is deleted. */
   public static Plan planPatient(PatientCopy home) {
-    Function<Store, Stream<ExportRecord>> reader = captureState(home);
+    return planPatient(home, home.getAssignment());
+  }
+
+  /** As the other form, also for an evicted copy, which lacks the current {@code assignment}. */
+  public static Plan planPatient(PatientCopy home, Assignment assignment) {
+    Function<Store, Stream<ExportRecord>> reader = captureState(home, assignment);
     return new Plan(
         ContentExport.estimateBytes(home),
         store -> new ExportPage(reader.apply(store).toList(), null, true, null));
@@ -120,7 +125,7 @@ public record ExportPlanner(Partition state, ExportCursor cursor, int maxBytes, 
             ? new ExportCursor.Key(team.getName(), lastPatient, 0, 0)
             : new ExportCursor.Key(team.getName() + '\0', "", 0, 0);
     String next = cursor.advanceSnapshot(state.getTimelinePosition(), last).encode();
-    var readers = homes.stream().map(ExportPlanner::captureState).toList();
+    var readers = homes.stream().map(home -> captureState(home, home.getAssignment())).toList();
     return new Plan(
         byteCount,
         store ->
@@ -131,9 +136,9 @@ public record ExportPlanner(Partition state, ExportCursor cursor, int maxBytes, 
                 null));
   }
 
-  private static Function<Store, Stream<ExportRecord>> captureState(PatientCopy home) {
+  private static Function<Store, Stream<ExportRecord>> captureState(
+      PatientCopy home, Assignment assignment) {
     String patient = home.getPatient();
-    Assignment assignment = home.getAssignment();
     return DetachedPatient.captureHome(home)
         .andThen(
             content ->

@@ -368,6 +368,11 @@ public final class Team extends Persistent {
    */
   public Removal invalidateReads(String patient) {
     readEpoch++;
+    return createReadRemoval(patient);
+  }
+
+  /** As {@link #invalidateReads}, only for the responses that have entered the send gate. */
+  public Removal createReadRemoval(String patient) {
     return new Removal(getName(), getAccessEpoch(), patient, "", true, 0, 0, null);
   }
 

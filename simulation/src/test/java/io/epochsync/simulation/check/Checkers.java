@@ -65,7 +65,9 @@ public final class Checkers {
 
   /** Returns the checker of an administrator's read that starts now. */
   public ResponseChecker createReadChecker(String patient) {
-    return new PatientReadChecker(this, patient, violations.scheduler().getTimeMicros());
+    return isEnabled
+        ? new PatientReadChecker(this, patient, violations.scheduler().getTimeMicros())
+        : new DisabledChecker();
   }
 
   private final class DisabledChecker implements ResponseChecker {

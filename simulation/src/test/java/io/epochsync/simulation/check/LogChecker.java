@@ -83,6 +83,8 @@ public final class LogChecker {
           checkOutcomes(commands.get(commandIndex), written.outcomes());
         } else if (commands.get(commandIndex) instanceof Command.StageChunk stage) {
           recordChunk(stage.key(), stage.chunk());
+        } else if (commands.get(commandIndex) instanceof Command.CancelHandoff) {
+          statistics.countEvent("canceled handoffs");
         }
       }
     }

@@ -149,6 +149,11 @@ public final class Workload {
     runAction();
   }
 
+  /** Makes purges more frequent, so that many wait behind a reassignment. */
+  public void addPurges() {
+    addAction(10, this::purgeData);
+  }
+
   /** Starts no more requests, and leaves the tablets offline. */
   public void stopTraffic() {
     isRunning = false;

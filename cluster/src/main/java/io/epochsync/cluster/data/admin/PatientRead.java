@@ -14,6 +14,7 @@ import io.epochsync.cluster.data.fence.SuspensionFence;
 import io.epochsync.cluster.data.replica.PartitionReplica;
 import io.epochsync.cluster.data.routing.Directories;
 import io.epochsync.cluster.data.routing.PartitionRouter;
+import io.epochsync.cluster.data.routing.PatientLocation;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.consensus.runtime.Shard;
@@ -38,6 +39,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * An administrator's read of record data, from a replica of the patient's home through its gate.
+ * While a new home awaits its copy, the former home's partition serves it, except to a reviewer.
  */
 public final class PatientRead implements GatedTransmission.Sender {
   private final Shard shard;
@@ -100,7 +102,7 @@ public final class PatientRead implements GatedTransmission.Sender {
         () ->
             Futures.onComplete(
                 loop,
-                directories.callHome(patient, this::readOnOwner),
+                directories.callHome(patient, this::readHome),
                 _ -> {},
                 failure -> channel.fail(ApiCalls.toApiException(failure))));
   }
@@ -113,47 +115,56 @@ public final class PatientRead implements GatedTransmission.Sender {
     start();
   }
 
-  private CompletableFuture<Optional<GatedResponse>> readOnOwner(TeamRef home) {
+  /** No fence of the former home's partition would end a reviewer's access. */
+  private CompletableFuture<Optional<GatedResponse>> readHome(TeamRef home) {
+    return reviewer == null
+        ? directories.locatePatient(patient, home).thenCompose(this::readOnOwner)
+        : readOnOwner(new PatientLocation(patient, home, null));
+  }
+
+  private CompletableFuture<Optional<GatedResponse>> readOnOwner(PatientLocation location) {
     return shard.callOwner(
-        home.partition(),
+        location.getPartition(),
         () ->
             ownerReads
-                .apply(home.partition())
+                .apply(location.getPartition())
                 .createRead(patient, reviewer, channel, extractor)
-                .readAt(home));
+                .readAt(location));
   }
 
   /** Returns the response that has entered the gate, or empty if the read must be repeated. */
-  private CompletableFuture<Optional<GatedResponse>> readAt(TeamRef home) {
-    PartitionReplica replica = router.getReadableReplica(home.partition());
+  private CompletableFuture<Optional<GatedResponse>> readAt(PatientLocation location) {
+    PartitionReplica replica = router.getReadableReplica(location.getPartition());
     Partition state = replica.getState();
     return reviewer == null
-        ? readReplica(replica, state, home, () -> true)
+        ? readReplica(replica, state, location, () -> true)
         : new ReviewerFence(router, directories)
             .authorizeReview(replica, reviewer)
-            .thenCompose(isAuthorized -> readReplica(replica, state, home, isAuthorized));
+            .thenCompose(isAuthorized -> readReplica(replica, state, location, isAuthorized));
   }
 
   private CompletableFuture<Optional<GatedResponse>> readReplica(
-      PartitionReplica replica, Partition state, TeamRef home, BooleanSupplier isAuthorized) {
+      PartitionReplica replica,
+      Partition state,
+      PatientLocation location,
+      BooleanSupplier isAuthorized) {
     return replica
         .leases
         .acquire()
         .thenCompose(_ -> suspensions.authorizeReader(replica, channel))
-        .thenCompose(_ -> replica.loader.findCopy(home.name(), patient))
+        .thenCompose(
+            _ ->
+                replica.loader.runQuery(current -> Optional.ofNullable(location.findCopy(current))))
         .thenCompose(
             found -> {
-              Team team = state.findTeam(home.name());
               PatientCopy copy = found.orElse(null);
-              if (team == null
-                  || copy == null
-                  || copy.getRole() == PatientCopy.Role.MIRROR
-                  || !replica.isServing(state)) {
+              Team team = copy == null ? null : state.findTeam(copy.getAdmission().team());
+              if (team == null || copy == null || !replica.isServing(state)) {
                 return completedFuture(Optional.empty());
               }
               PageScope scope = PageScope.ofPatient(team, patient);
               long readEpoch = team.getReadEpoch();
-              Assignment assignment = copy.getAssignment();
+              Assignment assignment = location.getAssignment(copy);
               ContentSnapshot snapshot = copy.createSnapshot();
               long loadBytes = copy.estimateLoadBytes();
               return reserveMemory(copy)
@@ -166,7 +177,14 @@ public final class PatientRead implements GatedTransmission.Sender {
                               .thenCompose(extraction -> extraction)
                               .thenApply(
                                   extracted ->
-                                      extracted.map(response -> addHistory(response, home, state)))
+                                      extracted.map(
+                                          response ->
+                                              addHistory(response, replica.partition, state)))
+                              .thenCompose(
+                                  extracted ->
+                                      directories
+                                          .isCurrent(location)
+                                          .thenApply(isCurrent -> extracted.filter(_ -> isCurrent)))
                               .thenCompose(replica::keepUntilGateOpens)
                               .thenApply(
                                   extracted ->
@@ -174,6 +192,7 @@ public final class PatientRead implements GatedTransmission.Sender {
                                           response ->
                                               replica.isServing(state)
                                                   && team.getReadEpoch() == readEpoch
+                                                  && !location.hasEnded(state)
                                                   && isAuthorized.getAsBoolean()
                                                   && replica.gate.trySend(
                                                       response, scope, memory, channel, this)))
@@ -187,12 +206,12 @@ public final class PatientRead implements GatedTransmission.Sender {
   }
 
   /** The position is read after the image, which can include later entries than its snapshot. */
-  private static GatedResponse addHistory(GatedResponse response, TeamRef home, Partition state) {
+  private static GatedResponse addHistory(GatedResponse response, int partition, Partition state) {
     return response instanceof GatedResponse.HeldWrite held
         ? new GatedResponse.HeldWrite(
             held.summary(),
             held.review(),
-            ReviewHistory.format(home.partition(), state.getTimelinePosition()))
+            ReviewHistory.format(partition, state.getTimelinePosition()))
         : response;
   }
 

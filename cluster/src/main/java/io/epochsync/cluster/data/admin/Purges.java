@@ -34,6 +34,7 @@ import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ErrorCode;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -131,8 +132,29 @@ public final class Purges {
     CompletableFuture<?> preparation =
         view.getHistory().isClosed()
             ? reservePatientIfClosed(call, request.patient())
-            : requireDiscardedWrite(request);
+            : awaitHome(call, request).thenCompose(_ -> requireDiscardedWrite(request));
     return preparation.thenCompose(_ -> submitPurge(call, request));
+  }
+
+  /** The purge of a discarded write reads the home, whose handoff can wait for disk space. */
+  private CompletableFuture<?> awaitHome(AdminCall call, AdminService.PurgeRequest request) {
+    String patient = request.patient();
+    if (HeldWrite.findPurgedKey(request.records()) == null) {
+      return CompletableFuture.allOf();
+    }
+    return MovingPatients.ignoreUnknownPatient(
+            directories.callHome(
+                patient, home -> directories.locatePatient(patient, home).thenApply(Optional::of)))
+        .thenCompose(
+            locations ->
+                locations.isEmpty() || locations.getFirst().transfer() == null
+                    ? CompletableFuture.allOf()
+                    : directories
+                        .runOperation(
+                            Target.ofPatient(patient),
+                            call.actor(),
+                            new AccessOperation.AwaitHome())
+                        .thenAccept(_ -> {}));
   }
 
   /** A restore can have lost {@code patient}, whose admission a tablet would then replay. */

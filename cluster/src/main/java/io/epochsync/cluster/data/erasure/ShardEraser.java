@@ -11,6 +11,7 @@ import io.epochsync.cluster.data.replica.PartitionStateMachine;
 import io.epochsync.cluster.data.sync.SharedBuilds;
 import io.epochsync.consensus.PeerRpc;
 import io.epochsync.consensus.RaftHost;
+import io.epochsync.consensus.UnavailableException;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Failures;
 import io.epochsync.consensus.runtime.Futures;
@@ -22,6 +23,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +51,10 @@ public final class ShardEraser {
   private final PartitionTable<PartitionReplica> replicas;
   private final SharedBuilds builds;
   private final SweepThrottle throttle;
+
+  /** A sweep's checkpoints and compactions would use the space that revokes need. */
+  private final BooleanSupplier isSavingSpace;
+
   private final Map<Integer, ReplicaErasure> erasures = new HashMap<>();
   private @Nullable Sweep receivedSweep;
   private @Nullable Sweep completedSweep;
@@ -94,7 +100,9 @@ public final class ShardEraser {
       ClusterView view,
       PartitionTable<PartitionReplica> replicas,
       SharedBuilds builds,
-      BulkLoad bulkLoad) {
+      BulkLoad bulkLoad,
+      BooleanSupplier isSavingSpace) {
+    this.isSavingSpace = isSavingSpace;
     this.shard = shard;
     this.loop = loop;
     this.host = host;
@@ -134,7 +142,11 @@ public final class ShardEraser {
     Sweep sweep = poll.sweep == null ? receivedSweep : poll.sweep;
     receivedSweep = sweep;
     if (sweep != null && sweep.id() != getId(completedSweep) && !isRunning) {
-      runSweep(sweep);
+      if (isSavingSpace.getAsBoolean()) {
+        logWait(sweep, new UnavailableException("the disk is full"));
+      } else {
+        runSweep(sweep);
+      }
     }
     return new Report(
         generation,

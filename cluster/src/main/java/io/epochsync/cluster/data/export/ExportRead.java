@@ -14,13 +14,13 @@ import io.epochsync.cluster.data.fence.SuspensionFence;
 import io.epochsync.cluster.data.replica.PartitionReplica;
 import io.epochsync.cluster.data.routing.Directories;
 import io.epochsync.cluster.data.routing.PartitionRouter;
+import io.epochsync.cluster.data.routing.PatientLocation;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.consensus.runtime.Shard;
 import io.epochsync.core.cursor.PageScope;
 import io.epochsync.core.export.ExportLog;
 import io.epochsync.core.model.Hashes;
-import io.epochsync.core.model.TeamRef;
 import io.epochsync.core.partition.Partition;
 import io.epochsync.core.patient.PatientCopy;
 import io.epochsync.core.recovery.ExportCursor;
@@ -120,7 +120,11 @@ public final class ExportRead implements GatedTransmission.Sender {
   void startPatient(String patient) {
     start(
         () ->
-            directories.callHome(patient, home -> readOnOwner(home, patient)).thenApply(_ -> true));
+            directories
+                .callHome(
+                    patient,
+                    home -> directories.locatePatient(patient, home).thenCompose(this::readOnOwner))
+                .thenApply(_ -> true));
   }
 
   @Override
@@ -165,30 +169,33 @@ public final class ExportRead implements GatedTransmission.Sender {
     return sendPage(
         replica,
         cursor::checkAgainst,
-        state -> new ExportPlanner(state, cursor, maxBytes, heartbeatMillis).planPage());
+        state -> new ExportPlanner(state, cursor, maxBytes, heartbeatMillis).planPage(),
+        () -> completedFuture(true));
   }
 
-  private CompletableFuture<Optional<Boolean>> readOnOwner(TeamRef home, String patient) {
+  private CompletableFuture<Optional<Boolean>> readOnOwner(PatientLocation location) {
     return shard.callOwner(
-        home.partition(),
+        location.getPartition(),
         () -> {
-          ExportRead read = ownerExports.apply(home.partition()).createRead(encoder, channel);
+          ExportRead read =
+              ownerExports.apply(location.getPartition()).createRead(encoder, channel);
           read.attempt = attempt;
-          return read.readPatient(home, patient);
+          return read.readPatient(location);
         });
   }
 
   /** Returns empty if the home is moving. */
-  private CompletableFuture<Optional<Boolean>> readPatient(TeamRef home, String patient) {
+  private CompletableFuture<Optional<Boolean>> readPatient(PatientLocation location) {
     return sendPage(
-            router.getReadableReplica(home.partition()),
+            router.getReadableReplica(location.getPartition()),
             _ -> {},
             state -> {
-              PatientCopy copy = state.findCopy(home.name(), patient);
-              return copy == null || copy.getRole() == PatientCopy.Role.MIRROR
+              PatientCopy copy = location.findCopy(state);
+              return copy == null
                   ? null
-                  : ExportPlanner.planPatient(copy);
-            })
+                  : ExportPlanner.planPatient(copy, location.getAssignment(copy));
+            },
+            () -> directories.isCurrent(location))
         .thenApply(isSent -> isSent ? Optional.of(true) : Optional.empty());
   }
 
@@ -196,11 +203,13 @@ public final class ExportRead implements GatedTransmission.Sender {
    * Returns false if the read must be repeated.
    *
    * @param check throws {@link ApiException} if the page cannot be served, also after its read
+   * @param confirmation returns whether the plan is current
    */
   private CompletableFuture<Boolean> sendPage(
       PartitionReplica replica,
       Consumer<Partition> check,
-      Function<Partition, ExportPlanner.@Nullable Plan> planner) {
+      Function<Partition, ExportPlanner.@Nullable Plan> planner,
+      Supplier<CompletableFuture<Boolean>> confirmation) {
     Partition state = replica.getState();
     return replica
         .leases
@@ -215,6 +224,8 @@ public final class ExportRead implements GatedTransmission.Sender {
                       return Optional.ofNullable(planner.apply(current))
                           .map(plan -> new Planned(plan, team, team.getReadEpoch()));
                     }))
+        .thenCompose(
+            planned -> confirmation.get().thenApply(isCurrent -> planned.filter(_ -> isCurrent)))
         .thenCompose(
             planned ->
                 planned.isEmpty()

@@ -3,10 +3,13 @@ package io.epochsync.cluster.data.replica;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import io.epochsync.cluster.ClusterView;
+import io.epochsync.cluster.RpcTypes;
 import io.epochsync.cluster.data.AdmissionQueue;
 import io.epochsync.cluster.data.CopyAdmission;
 import io.epochsync.cluster.data.DataPlaneConfig;
 import io.epochsync.cluster.data.fence.LeaseGrantor;
+import io.epochsync.cluster.data.routing.PartitionCall;
 import io.epochsync.cluster.data.routing.PartitionRouter;
 import io.epochsync.consensus.UnavailableException;
 import io.epochsync.consensus.runtime.EventLoop;
@@ -14,6 +17,7 @@ import io.epochsync.consensus.runtime.FailureLog;
 import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.command.Command;
 import io.epochsync.core.command.CommandResult;
+import io.epochsync.core.directory.Target;
 import io.epochsync.core.message.HandoffKey;
 import io.epochsync.core.message.OutboxPosition;
 import io.epochsync.core.partition.Copies;
@@ -23,6 +27,7 @@ import io.epochsync.core.patient.Handoff;
 import io.epochsync.core.patient.PatientCopy;
 import io.epochsync.protocol.ApiException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,8 +39,18 @@ import org.jspecify.annotations.Nullable;
 /**
  * A leader's part in handoffs: it reads each patient's rows on a worker, commits them in chunks at
  * the recipients' partitions, and then commits the end of the handoff. Owned by the event loop.
+ *
+ * <p>A handoff that lacks disk space waits. If a removal then waits for it, the new home gets its
+ * copy from the reserve, and the copies of the mirrors are canceled until the removal has run.
  */
 public final class HandoffSender {
+  public static final PartitionCall<Target, Boolean> FIND_URGENT_REQUEST =
+      PartitionCall.createQuery(
+          RpcTypes.FIND_URGENT_REQUEST,
+          Target.class,
+          Boolean.class,
+          (state, patient) -> state.getDirectory().hasUrgentRequest(patient.id()));
+
   private static final int MIN_CHUNK_BYTES = 64;
   private static final int MAX_CHUNK_BYTES = 256 << 10;
   private static final int CHUNKS_PER_CHECKPOINT_BUDGET = 64;
@@ -43,14 +58,14 @@ public final class HandoffSender {
   private static final int MAX_CONCURRENT_RECIPIENTS = 4;
   private static final long RETRY_DELAY_MILLIS = 100;
 
-  /** Each attempt of a handoff that lacks disk space reads the patient again. */
-  private static final long SPACE_RETRY_DELAY_MILLIS = 5_000;
+  private static final long SPACE_RETRY_DELAY_MILLIS = 1_000;
 
   /** A recipient that has not committed a chunk in this time is stalled. */
   private static final long STALL_MILLIS = 2_000;
 
   private final EventLoop loop;
   private final PartitionRouter router;
+  private final ClusterView view;
   private final AdmissionQueue smallExports;
   private final AdmissionQueue largeExports;
   private final CopyAdmission copyAdmission;
@@ -61,11 +76,12 @@ public final class HandoffSender {
   private final OutboxShipper shipper;
   private final LeaseGrantor leases;
   private final int chunkBytes;
-  private final Map<Long, CompletableFuture<Void>> completions = new LinkedHashMap<>();
+  private final Map<Long, Job> jobs = new LinkedHashMap<>();
   private @Nullable UnavailableException closure;
 
   HandoffSender(
       EventLoop loop,
+      ClusterView view,
       DataPlaneConfig config,
       PartitionRouter router,
       AdmissionQueue smallExports,
@@ -77,6 +93,7 @@ public final class HandoffSender {
       OutboxShipper shipper,
       LeaseGrantor leases) {
     this.loop = loop;
+    this.view = view;
     this.router = router;
     this.smallExports = smallExports;
     this.largeExports = largeExports;
@@ -94,34 +111,60 @@ public final class HandoffSender {
             MAX_CHUNK_BYTES);
   }
 
-  /** Completes when the handoffs that are pending now have ended. */
+  /**
+   * Completes when no handoff that is pending now can hold data of an earlier purge. Each has then
+   * ended, or waits for disk space: its patient's later purges cannot have run, and a checkpoint
+   * erases the earlier ones from its copy.
+   */
   public CompletableFuture<Void> awaitHandoffs() {
     return closure != null
         ? failedFuture(closure)
-        : Futures.callAll(completions.values(), completion -> completion).thenAccept(_ -> {});
+        : Futures.callAll(jobs.values(), Job::addSweep).thenAccept(_ -> {});
   }
 
   void scheduleHandoff(Handoff handoff) {
     Job job = new Job(handoff);
-    completions.put(job.id, job.completion);
+    jobs.put(job.id, job);
     loop.execute(job::runStep);
   }
 
   void close(UnavailableException failure) {
     closure = failure;
-    List.copyOf(completions.values())
-        .forEach(completion -> completion.completeExceptionally(failure));
+    List.copyOf(jobs.values())
+        .forEach(job -> job.sweeps.forEach(sweep -> sweep.completeExceptionally(failure)));
   }
 
   private final class Job {
     final long id;
-    final CompletableFuture<Void> completion = new CompletableFuture<>();
+
+    /** The results of {@link #awaitHandoffs} that wait for this handoff. */
+    final List<CompletableFuture<Void>> sweeps = new ArrayList<>();
+
+    /** A new home is first, so that the patient can be read and purged while mirrors wait. */
     private final List<Handoff.Recipient> remaining;
-    private boolean lacksDiskSpace;
+
+    /** The size of a copy for the first remaining recipient, while the disks lack its space. */
+    private @Nullable Long refusedBytes;
+
+    /** An earlier leader can have served recipients, which then need no space. */
+    private boolean hasProbedRecipient;
+
+    /** Whether a removal or a legal hold has waited for this handoff. */
+    private boolean isUrgent;
+
+    private final String patient;
 
     Job(Handoff handoff) {
+      patient = handoff.getPlan().patient();
       id = handoff.getPlan().id();
       remaining = new ArrayList<>(handoff.getPlan().recipients());
+      remaining.sort(
+          Comparator.comparing(recipient -> recipient.role() == PatientCopy.Role.MIRROR));
+    }
+
+    CompletableFuture<Void> addSweep() {
+      sweeps.add(new CompletableFuture<>());
+      return sweeps.getLast();
     }
 
     void runStep() {
@@ -129,15 +172,76 @@ public final class HandoffSender {
         return;
       }
       if (remaining.isEmpty()) {
-        continueAfter(
-            commands.commit(new Command.FinishHandoff(id)),
-            () -> {
-              completions.remove(id);
-              completion.complete(null);
-            });
-      } else {
+        continueAfter(commands.commit(new Command.FinishHandoff(id)), this::removeJob);
+      } else if (isUrgent && remaining.getFirst().role() == PatientCopy.Role.MIRROR) {
+        continueAfter(commands.commit(new Command.CancelHandoff(id)), this::removeJob);
+      } else if (refusedBytes == null) {
         continueAfter(serveRecipients(remaining.getFirst().role()), this::runStep);
+      } else if (!hasProbedRecipient || !sweeps.isEmpty()) {
+        continueAfter(probeRecipient(remaining.getFirst()), this::runStep);
+      } else {
+        continueAfter(retryReservation(refusedBytes), this::runStep);
       }
+    }
+
+    private void removeJob() {
+      jobs.remove(id);
+      sweeps.forEach(sweep -> sweep.complete(null));
+    }
+
+    /** While {@code recipient} lacks its copy, the patient's directory runs no other operation. */
+    private CompletableFuture<Void> probeRecipient(Handoff.Recipient recipient) {
+      int earlierSweepCount = sweeps.size();
+      return awaitRecipient(recipient)
+          .thenCompose(_ -> stageChunk(recipient, null))
+          .thenAccept(
+              result -> {
+                hasProbedRecipient = ((CommandResult.Staged) result).nextIndex() != null;
+                if (hasProbedRecipient) {
+                  for (int count = 0; count < earlierSweepCount; count++) {
+                    sweeps.removeFirst().complete(null);
+                  }
+                } else {
+                  remaining.remove(recipient);
+                  if (listRecipients(recipient.role()).isEmpty()) {
+                    refusedBytes = null;
+                  }
+                }
+              });
+    }
+
+    /** Does not read the patient again before its copies fit. */
+    private CompletableFuture<Void> retryReservation(long byteCount) {
+      try {
+        reserveSpace(remaining.getFirst().role(), byteCount).grant.release();
+        refusedBytes = null;
+        return completedFuture(null);
+      } catch (ApiException refusal) {
+        return isUrgent ? failedFuture(refusal) : requireUrgency(refusal);
+      }
+    }
+
+    /** Fails with {@code refusal} unless the patient's directory has an urgent request. */
+    private CompletableFuture<Void> requireUrgency(ApiException refusal) {
+      int directory =
+          replica.getState().getHashes().getDirectoryPartition(patient, view.getPartitionCount());
+      return router
+          .callLeader(directory, FIND_URGENT_REQUEST, Target.ofPatient(patient))
+          .thenAccept(
+              hasUrgentRequest -> {
+                if (!hasUrgentRequest) {
+                  throw refusal;
+                }
+                isUrgent = true;
+              });
+    }
+
+    private CopyAdmission.HandoffStep reserveSpace(PatientCopy.Role role, long byteCount) {
+      return copyAdmission.reserveHandoffSpace(
+          new Copies(
+              listRecipients(role).stream().map(Handoff.Recipient::team).toList(), byteCount),
+          MAX_CONCURRENT_RECIPIENTS,
+          isUrgent);
     }
 
     private void continueAfter(CompletableFuture<?> step, Runnable continuation) {
@@ -148,7 +252,8 @@ public final class HandoffSender {
           failure -> {
             failures.recordFailure(failure);
             loop.schedule(
-                lacksDiskSpace ? SPACE_RETRY_DELAY_MILLIS : RETRY_DELAY_MILLIS, this::runStep);
+                refusedBytes == null ? RETRY_DELAY_MILLIS : SPACE_RETRY_DELAY_MILLIS,
+                this::runStep);
           });
     }
 
@@ -222,36 +327,27 @@ public final class HandoffSender {
 
     private CompletableFuture<Void> sendExport(
         PatientCopy.Role role, List<ContentChunk> chunks, AdmissionQueue queue) {
-      List<Handoff.Recipient> recipients =
-          listRecipients(role).stream().limit(MAX_CONCURRENT_RECIPIENTS).toList();
-      if (recipients.isEmpty() || chunks.isEmpty()) {
+      if (listRecipients(role).isEmpty() || chunks.isEmpty()) {
         return completedFuture(null);
       }
-      CopyAdmission.Grant diskSpace;
+      long byteCount = chunks.stream().mapToLong(ContentChunk::countBytes).sum();
+      CopyAdmission.HandoffStep step;
       try {
-        diskSpace =
-            copyAdmission.reserveHandoffSpace(
-                new Copies(
-                    listRecipients(role).stream().map(Handoff.Recipient::team).toList(),
-                    chunks.stream().mapToLong(ContentChunk::countBytes).sum()),
-                recipients.size());
-        lacksDiskSpace = false;
+        step = reserveSpace(role, byteCount);
       } catch (ApiException refusal) {
-        lacksDiskSpace = true;
+        refusedBytes = byteCount;
         return failedFuture(refusal);
       }
 
       CompletableFuture<?> transfers =
           Futures.callAll(
-              recipients,
+              listRecipients(role).subList(0, step.teamCount),
               recipient ->
-                  new Transfer(recipient, chunks, queue)
+                  new Transfer(recipient, chunks, queue, step)
                       .start()
                       .thenApply(_ -> remaining.remove(recipient)));
-      if (diskSpace != null) {
-        // A failed transfer sends nothing more, and its repeat reserves again.
-        diskSpace.releaseAfter(transfers.handle((_, _) -> true));
-      }
+      // A failed transfer sends nothing more, and its repeat reserves again.
+      step.grant.releaseAfter(transfers.handle((_, _) -> true));
       return transfers.thenCompose(_ -> sendExport(role, chunks, queue));
     }
 
@@ -274,11 +370,17 @@ public final class HandoffSender {
     private final class Transfer {
       private final Handoff.Recipient recipient;
       private final AdmissionQueue queue;
+      private final CopyAdmission.HandoffStep step;
       private final CompletableFuture<Void> adoption = new CompletableFuture<>();
       private List<ContentChunk> chunks;
       private EventLoop.@Nullable Timer stallTimer;
 
-      Transfer(Handoff.Recipient recipient, List<ContentChunk> chunks, AdmissionQueue queue) {
+      Transfer(
+          Handoff.Recipient recipient,
+          List<ContentChunk> chunks,
+          AdmissionQueue queue,
+          CopyAdmission.HandoffStep step) {
+        this.step = step;
         this.recipient = recipient;
         this.chunks = chunks;
         this.queue = queue;
@@ -299,6 +401,13 @@ public final class HandoffSender {
         } else if (closure != null) {
           adoption.completeExceptionally(closure);
         } else {
+          try {
+            step.requireSpace(recipient.team(), chunks.get(index).countBytes());
+          } catch (ApiException refusal) {
+            chunks = List.of();
+            adoption.completeExceptionally(refusal);
+            return;
+          }
           stallTimer = loop.schedule(STALL_MILLIS, this::checkStall);
           Futures.onComplete(
               loop,

@@ -93,6 +93,7 @@ public final class PartitionLeader {
     handoffs =
         new HandoffSender(
             loop,
+            view,
             config,
             router,
             smallExports,

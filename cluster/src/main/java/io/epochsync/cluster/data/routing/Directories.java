@@ -15,6 +15,7 @@ import io.epochsync.core.directory.AccessResult;
 import io.epochsync.core.directory.PatientEntry;
 import io.epochsync.core.directory.Target;
 import io.epochsync.core.directory.UserEntry;
+import io.epochsync.core.message.Message;
 import io.epochsync.core.model.Author;
 import io.epochsync.core.model.Hashes;
 import io.epochsync.core.model.TeamRef;
@@ -58,6 +59,20 @@ public final class Directories {
           (state, query) ->
               new CallAnswer(state.getDirectory().findResult(query.target, query.id)));
 
+  public static final PartitionCall<HomeQuery, HomeAnswer> FIND_ANNOUNCED_HOME =
+      PartitionCall.createQuery(
+          RpcTypes.FIND_ANNOUNCED_HOME,
+          HomeQuery.class,
+          HomeAnswer.class,
+          (state, query) -> {
+            Message.Announce announcement = state.findAnnouncedHome(query.team, query.patient);
+            return new HomeAnswer(
+                announcement == null
+                    ? null
+                    : new PatientLocation.Transfer(
+                        announcement.key(), announcement.summary().assignment()));
+          });
+
   private static final long RETRY_DELAY_MILLIS = 20;
 
   /** An entry with 64 teams can have 8 KiB, and an answer must fit an RPC. */
@@ -75,6 +90,10 @@ public final class Directories {
   record Lookup(String patient, @Nullable PatientEntry entry) {}
 
   record PatientAnswer(List<Lookup> lookups) {}
+
+  record HomeQuery(String team, String patient) {}
+
+  record HomeAnswer(PatientLocation.@Nullable Transfer transfer) {}
 
   record CallQuery(Target target, long id) {}
 
@@ -161,6 +180,23 @@ public final class Directories {
             router
                 .callLeader(home.partition(), call, createRequest.apply(home.name()))
                 .thenApply(response -> Optional.of(response).filter(isAtHome)));
+  }
+
+  /** Returns the location of {@code patient}, whose directory entry names {@code home}. */
+  public CompletableFuture<PatientLocation> locatePatient(String patient, TeamRef home) {
+    return router
+        .callLeader(home.partition(), FIND_ANNOUNCED_HOME, new HomeQuery(home.name(), patient))
+        .thenApply(answer -> new PatientLocation(patient, home, answer.transfer));
+  }
+
+  /**
+   * Returns whether what was read at {@code location} is current, and whether its partition applies
+   * each later purge after that read. An evicted copy is outdated once the new home has its own.
+   */
+  public CompletableFuture<Boolean> isCurrent(PatientLocation location) {
+    return location.transfer() == null
+        ? CompletableFuture.completedFuture(true)
+        : locatePatient(location.patient(), location.home()).thenApply(location::equals);
   }
 
   private <T> void attemptAtHome(

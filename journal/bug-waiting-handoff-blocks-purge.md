@@ -1,0 +1,14 @@
+# A reassignment that waits for disk space blocked its patient's purges and reassignments
+
+An independent tester (a model) found it. With 300 MiB free, a patient of 900 kB was assigned to 16 teams. Its purge then got 503, and so did its removal from a team, which kept the patient.
+
+- **Cause.** A directory runs one operation at a time, and the [handoff waited](bug-reassignments-use-disk-reserve.md) without end.
+- **Fix.** A waiting handoff asks the directory each second whether a purge, a legal hold or the removal of a team is queued. If so, it sends only the new home's copy,
+  down to 112 MiB of free space, and commits `CancelHandoff`. Each mirror decides whether it has all chunks, and otherwise reports its absence. The home stays pending, so
+  it takes no write. The directory runs the queue, and `AwaitCopies` then resumes the handoff and answers the original call.
+- **Rejected.** Refusing the reassignment before it starts: its removals must take effect, and its repeat would have a used key and source version. Cancelling the new home's copy for
+  the purge of a whole patient: that deletes the only copy before the purge has passed the legal hold.
+- **Tests.** `WaitingHandoffTest`, `CanceledHandoffTest` with random orders of operations, cancellations and restarts, the simulation's seeds from 1000000000 on, and
+  `cases/memory/purge_behind_waiting_handoff`.
+- **Cost.** A command, three messages, two operations and a field of a directory entry in the stored format. Two calls of one patient that overlap can be answered out of their order.
+- **Limit.** A purge of a patient whose home moves needs the space for that one copy: with three nodes, 112 MiB and six times its size.
