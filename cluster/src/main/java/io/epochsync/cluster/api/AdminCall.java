@@ -24,12 +24,12 @@ public record AdminCall(
     long expiresAtMillis,
     BooleanSupplier isAbandoned) {
   public static final long NO_EXPIRY = Long.MAX_VALUE;
+  public static final long MAX_KEY_RETENTION_MILLIS = Duration.ofDays(1).toMillis();
 
   /** Covers the retries inside the cluster. */
   private static final long KEYLESS_RETENTION_MILLIS = 30_000;
 
   private static final long MIN_KEY_RETENTION_MILLIS = Duration.ofMinutes(15).toMillis();
-  private static final long MAX_KEY_RETENTION_MILLIS = Duration.ofDays(1).toMillis();
 
   /** Returns a call without a key or an expiry time. */
   public static AdminCall of(String actor) {

@@ -174,6 +174,35 @@ class ControllerTest {
     assertThat(cluster.awaitResult(service.addNode(AdminCall.of("admin"), 3))).isFalse();
   }
 
+  @Test
+  void callsAboveTheLimitAreRefusedUntilKeysExpireAndDropNoKey() {
+    TestCluster cluster = TestCluster.createRunning(4, 1);
+    ClusterService service = cluster.getService();
+    cluster.awaitResult(service.drainNode(createKeyedCall("drain"), 3));
+    for (int index = 1; index < 1_024; index++) {
+      cluster.awaitResult(service.addNode(createKeyedCall("add" + index), 3));
+    }
+
+    assertThat(cluster.awaitResult(service.drainNode(createKeyedCall("drain"), 3))).isTrue();
+    assertThat(cluster.getStatus().nodes())
+        .extracting(ClusterStatus.Node::mode)
+        .containsOnly(ClusterStatus.NodeMode.ACTIVE);
+    AdminCall excess = createKeyedCall("excess");
+    assertRefusal(
+        cluster.awaitFailure(service.drainNode(excess, 3)),
+        ErrorCode.OVERLOADED,
+        "1024 cluster calls");
+    assertThat(cluster.awaitResult(service.declareRestore(createKeyedCall("restore"), "r1")))
+        .isTrue();
+
+    cluster.runFor(16 * 60_000);
+    assertThat(cluster.awaitResult(service.drainNode(excess, 3))).isTrue();
+  }
+
+  private static AdminCall createKeyedCall(String key) {
+    return new AdminCall("admin", key, 1, AdminCall.NO_EXPIRY, () -> false);
+  }
+
   private static void assertRefusal(Throwable failure, ErrorCode code, String detail) {
     assertThat(failure)
         .hasMessageContaining(detail)

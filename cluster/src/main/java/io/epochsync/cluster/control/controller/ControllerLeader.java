@@ -53,6 +53,7 @@ final class ControllerLeader {
   private final RaftGroup group;
   private final ClusterState state;
   private final ChangeQueue changes;
+  private final CallRetention retention;
   private final FailureDetector detector;
   private final Balancer balancer;
   private boolean isStopped;
@@ -64,6 +65,7 @@ final class ControllerLeader {
     this.group = group;
     state = stateMachine.getState();
     changes = new ChangeQueue(loop, group, stateMachine);
+    retention = new CallRetention(loop);
     detector = new FailureDetector(config);
     balancer = new Balancer(state, config, detector);
     scheduleRound();
@@ -128,7 +130,8 @@ final class ControllerLeader {
         yield commitChange(() -> LossPlanner.planDeclaration(state, loss, loop.getRandom()));
       }
       case OPEN_CLUSTER -> commitCall(OperatorCall.CODEC.read(body), this::planOpening);
-      case RECORD_CALL -> commitCall(OperatorCall.CODEC.read(body), List::of, body.readBoolean());
+      case RECORD_CALL ->
+          commitCall(OperatorCall.CODEC.read(body), List::of, body.readBoolean(), true);
       case ADVANCE_RESTORE -> {
         ClusterManifest.Step step = ClusterManifest.Step.CODEC.read(body);
         yield commitChange(() -> RestoreStepPlanner.planStep(state, step, loop.getRandom()));
@@ -178,7 +181,9 @@ final class ControllerLeader {
                   state
                       .getHistory()
                       .withRestore(HistoryRecord.Restore.create(name, false, loop.getRandom())));
-        });
+        },
+        false,
+        true);
   }
 
   private List<StateRecord> planOpening() {
@@ -200,14 +205,20 @@ final class ControllerLeader {
   /** Commits the change of {@code call} unless it has run before, and returns its first result. */
   private CompletableFuture<byte[]> commitCall(
       OperatorCall call, Supplier<List<StateRecord>> planner) {
-    return commitCall(call, planner, false);
+    return commitCall(call, planner, false, false);
   }
 
-  /** {@code hasOtherEffect} says that {@code call} has changed something outside the controller. */
+  /**
+   * {@code hasOtherEffect} says that {@code call} has changed something outside the controller. See
+   * {@link CallRetention} for {@code usesReserve}.
+   */
   private CompletableFuture<byte[]> commitCall(
-      OperatorCall call, Supplier<List<StateRecord>> planner, boolean hasOtherEffect) {
+      OperatorCall call,
+      Supplier<List<StateRecord>> planner,
+      boolean hasOtherEffect,
+      boolean usesReserve) {
     return changes
-        .commitChange(() -> planCall(call, planner, hasOtherEffect))
+        .commitChange(() -> planCall(call, planner, hasOtherEffect, usesReserve))
         .thenApply(
             _ ->
                 OperatorCall.RESULT_CODEC.encode(
@@ -215,29 +226,37 @@ final class ControllerLeader {
   }
 
   private List<StateRecord> planCall(
-      OperatorCall call, Supplier<List<StateRecord>> planner, boolean hasOtherEffect) {
-    if (state.getRecentCalls().findCall(call.id()).isPresent()) {
-      return List.of();
+      OperatorCall call,
+      Supplier<List<StateRecord>> planner,
+      boolean hasOtherEffect,
+      boolean usesReserve) {
+    RecentCalls calls = state.getRecentCalls();
+    RecentCalls.Call first = calls.findCall(call.id()).orElse(null);
+    if (first != null) {
+      retention.recordAttempt(call);
+      RecentCalls extended = calls.withCall(first, call.retentionMillis());
+      return extended.equals(calls) ? List.of() : List.of(extended);
     }
     if (call.deadline().hasPassed(group.getLeaderNode(), loop)) {
       throw new ApiException(
           ErrorCode.UNAVAILABLE, "the call did not reach the controller before its deadline");
     }
+    RecentCalls retained = retention.requireSpace(calls, usesReserve);
     List<StateRecord> records = planner.get();
+    retention.recordAttempt(call);
     CursorKeyRing ring =
         !records.isEmpty() && records.getFirst() instanceof CursorKeyRing rotated
             ? rotated
             : state.getCursorKeys();
     return Lists.append(
         records,
-        state
-            .getRecentCalls()
-            .withCall(
-                new RecentCalls.Call(
-                    call.id(),
-                    call.fingerprint(),
-                    hasOtherEffect || !records.isEmpty(),
-                    ring.getNewestKeyId())));
+        retained.withCall(
+            new RecentCalls.Call(
+                call.id(),
+                call.fingerprint(),
+                hasOtherEffect || !records.isEmpty(),
+                ring.getNewestKeyId()),
+            call.retentionMillis()));
   }
 
   private CompletableFuture<byte[]> commitFeatureLevel(OperatorCall call, int level) {

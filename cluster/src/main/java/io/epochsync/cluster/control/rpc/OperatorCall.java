@@ -7,7 +7,8 @@ import io.epochsync.core.model.RecordCodec;
 /**
  * The start of an operator's request to the controller. The response is a {@link RecentCalls.Call}.
  */
-public record OperatorCall(long id, long fingerprint, CommandDeadline deadline) {
+public record OperatorCall(
+    long id, long fingerprint, long retentionMillis, CommandDeadline deadline) {
   public static final RecordCodec<OperatorCall> CODEC = RecordCodec.of(OperatorCall.class);
   public static final RecordCodec<RecentCalls.Call> RESULT_CODEC =
       RecordCodec.of(RecentCalls.Call.class);

@@ -58,7 +58,13 @@ final class OperatorExchange {
             .extend(
                 Math.min(getRemainingMillis(), call.requireRemainingMillis(loop.getWallMillis())));
     return new ByteWriter()
-        .writeRaw(OperatorCall.CODEC.encode(new OperatorCall(id, call.fingerprint(), deadline)));
+        .writeRaw(
+            OperatorCall.CODEC.encode(
+                new OperatorCall(
+                    id,
+                    call.fingerprint(),
+                    call.getRetentionMillis(loop.getWallMillis()),
+                    deadline)));
   }
 
   private long getRemainingMillis() {

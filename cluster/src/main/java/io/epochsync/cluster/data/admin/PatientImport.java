@@ -37,10 +37,12 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,6 +64,11 @@ final class PatientImport {
   private final List<AdminService.ImportedPatient> patients;
   private final Map<String, TeamRef> teams = new HashMap<>();
   private final Map<String, CompletableFuture<ImportOutcome>> submitted = new HashMap<>();
+  private final Map<String, CompletableFuture<ImportOutcome>> emptyLineOutcomes = new HashMap<>();
+
+  /** For each patient, the index of its last valid line that has records. */
+  private final Map<String, Integer> lastIndexes = new HashMap<>();
+
   private final List<CompletableFuture<Void>> uncheckedLines = new ArrayList<>();
   private boolean isCheckRunning;
 
@@ -95,7 +102,7 @@ final class PatientImport {
   }
 
   CompletableFuture<List<ImportOutcome>> run() {
-    return processLines((index, line) -> createPatient(call.createPart(index), line));
+    return processLines((index, line) -> createPatient(index, line));
   }
 
   /** Returns the outcomes that {@link #run} would have now. */
@@ -109,7 +116,15 @@ final class PatientImport {
   private CompletableFuture<List<ImportOutcome>> processLines(LineHandler handler) {
     return preparePatients()
         .thenCompose(
-            encoded -> processRemainingLines(encoded, handler, new ArrayList<>(patients.size())));
+            encoded -> {
+              for (int index = 0; index < encoded.size(); index++) {
+                Encoded line = encoded.get(index);
+                if (findRefusal(line) == null && !line.source.records().isEmpty()) {
+                  lastIndexes.put(line.source.patient(), index);
+                }
+              }
+              return processRemainingLines(encoded, handler, new ArrayList<>(patients.size()));
+            });
   }
 
   private @Nullable ImportOutcome findRefusal(Encoded patient) {
@@ -172,10 +187,16 @@ final class PatientImport {
     return new Encoded(patient, isTooLarge ? null : PatientImage.encodeNewPatient(records));
   }
 
-  private CompletableFuture<ImportOutcome> createPatient(AdminCall part, Encoded patient) {
+  private CompletableFuture<ImportOutcome> createPatient(int index, Encoded patient) {
+    AdminCall part = call.createPart(index);
     CompletableFuture<ImportOutcome> earlier = submitted.get(patient.source.patient());
     if (earlier != null) {
-      return importRepeatedPatient(part, patient.source, earlier);
+      return importRepeatedPatient(index, patient.source, earlier);
+    }
+    CompletableFuture<ImportOutcome> emptyLine = emptyLineOutcomes.get(patient.source.patient());
+    if (emptyLine != null && patient.source.records().isEmpty()) {
+      return emptyLine.thenApply(
+          outcome -> outcome == ImportOutcome.CREATED ? ImportOutcome.EXISTING : outcome);
     }
     AccessOperation creation =
         new AccessOperation.CreatePatient(
@@ -198,15 +219,15 @@ final class PatientImport {
                               : fillPatient(part, patient.source);
                       default -> fillPatient(part, patient.source);
                     });
-    if (!patient.source.records().isEmpty()) {
-      submitted.put(patient.source.patient(), result);
-    }
+    (patient.source.records().isEmpty() ? emptyLineOutcomes : submitted)
+        .put(patient.source.patient(), result);
     return result;
   }
 
   /** If the {@code earlier} lines had only purged records, {@code line} can fill the patient. */
   private CompletableFuture<ImportOutcome> importRepeatedPatient(
-      AdminCall part, AdminService.ImportedPatient line, CompletableFuture<ImportOutcome> earlier) {
+      int index, AdminService.ImportedPatient line, CompletableFuture<ImportOutcome> earlier) {
+    AdminCall part = call.createPart(index);
     // The queries run concurrently, and avoid one sequential commit for each line.
     CompletableFuture<Boolean> canFill =
         ImportPreview.queryCanFill(directories, line).exceptionally(_ -> true);
@@ -228,12 +249,12 @@ final class PatientImport {
         line.patient(),
         earlier.thenCombine(
             result, (first, second) -> first == ImportOutcome.EXISTING ? second : first));
-    // The next line does not wait for this commit.
+    // A patient stores a limited number of results, so that of its last line stands for the others.
     return result.thenCompose(
         outcome ->
             outcome == ImportOutcome.EXISTING
                     && earlier.join() == ImportOutcome.EXISTING
-                    && !line.records().isEmpty()
+                    && Objects.equals(lastIndexes.get(line.patient()), index)
                 ? recordFill(part, line.patient(), outcome)
                 : completedFuture(outcome));
   }
@@ -244,12 +265,19 @@ final class PatientImport {
     if (patient.records().isEmpty()) {
       return completedFuture(ImportOutcome.EXISTING);
     }
-    return directories
-        .hasStatus(
-            part.createPart(0), Target.ofPatient(patient.patient()), AccessOutcome.Status.UNCHANGED)
+    AdminCall lastPart = call.createPart(requireNonNull(lastIndexes.get(patient.patient())));
+    return Futures.callAll(
+            Stream.of(part, lastPart).distinct().toList(),
+            linePart ->
+                directories.hasStatus(
+                    linePart.createPart(0),
+                    Target.ofPatient(patient.patient()),
+                    AccessOutcome.Status.UNCHANGED))
         .thenCompose(
-            wasSkipped ->
-                wasSkipped ? completedFuture(ImportOutcome.EXISTING) : submitFill(part, patient));
+            skips ->
+                skips.contains(true)
+                    ? completedFuture(ImportOutcome.EXISTING)
+                    : submitFill(part, patient));
   }
 
   /** The mutation's key is derived from the call, so a repeat is a duplicate. */
