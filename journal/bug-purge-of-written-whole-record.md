@@ -7,5 +7,4 @@ the order, its review had no conflict, and a release without `overwrite` applied
   with it the only ID.
 - **Fix.** The basis has the IDs of all whole records. A plan checks those that no remaining operation names.
 - **Test.** `ReleaseTest.purgeOfAWholeRecordWithAnOperationIsAChange`.
-- **Cost.** Each such ID counts towards the patient's held bytes. The format is unchanged. Speed was not measured.
-- **Limit.** A write that 0.3.0 has held has only the hashes of its whole records, so its review does not show such a purge.
+- **Cost.** Each such ID counts towards the patient's held bytes. The format is unchanged. Speed was not measured. [A later fix](bug-whole-records-of-old-held-writes.md) covers the writes that 0.3.0 has held.

@@ -5,6 +5,7 @@ import io.epochsync.core.patient.Basis;
 import io.epochsync.core.patient.HeldMutation;
 import io.epochsync.core.patient.HeldWrite;
 import io.epochsync.core.patient.HomeLedger;
+import io.epochsync.core.patient.PatientImage;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -31,8 +32,10 @@ final class HeldGroups {
 
   private record Scope(Author author, String record) {}
 
-  HeldGroups(HomeLedger ledger) {
-    this.ledger = ledger;
+  /** It can miss. */
+  HeldGroups(PatientImage image) {
+    resolveWholeRecords(image);
+    ledger = image.getLedger();
     Collection<HeldMutation> writes = ledger.getHeldMutations();
     Map<Scope, String> lastKeys = new HashMap<>();
     writes.stream()
@@ -52,8 +55,14 @@ final class HeldGroups {
   }
 
   Basis getBasis(HeldMutation held) {
-    Basis basis = held.basis();
-    return Objects.requireNonNull(basis == null ? derivedBases.get(held.write().key()) : basis);
+    Basis derived = derivedBases.get(held.write().key());
+    return Objects.requireNonNull(derived == null ? held.basis() : derived);
+  }
+
+  /** Returns {@code held} with what its stored basis lacks. */
+  HeldMutation completeBasis(HeldMutation held) {
+    Basis derived = derivedBases.get(held.write().key());
+    return derived == null ? held : held.withBasis(derived);
   }
 
   /**
@@ -89,7 +98,30 @@ final class HeldGroups {
       }
     }
     blockerCounts.keySet().stream().map(this::getWrite).sorted(ARRIVAL_ORDER).forEach(ordered::add);
+    ordered.replaceAll(this::completeBasis);
     return ordered;
+  }
+
+  /** A hash without a record needs no ID, because that record has never changed. */
+  private void resolveWholeRecords(PatientImage image) {
+    Set<Long> idHashes = new HashSet<>();
+    List<HeldMutation> writes = new ArrayList<>();
+    for (HeldMutation held : image.getLedger().getHeldMutations()) {
+      List<Long> unnamed = image.listUnnamedWholeRecords(held);
+      if (!unnamed.isEmpty()) {
+        idHashes.addAll(unnamed);
+        writes.add(held);
+      }
+    }
+    Map<Long, String> ids = writes.isEmpty() ? Map.of() : image.findRecordIds(idHashes);
+    for (HeldMutation held : writes) {
+      List<String> records =
+          image.listUnnamedWholeRecords(held).stream()
+              .map(ids::get)
+              .filter(Objects::nonNull)
+              .toList();
+      derivedBases.put(held.write().key(), getBasis(held).addWholeRecords(records));
+    }
   }
 
   private boolean isUndecided(String key) {

@@ -72,7 +72,7 @@ public record ReleasePlan(
 
   /** Plans the groups of those {@code keys} that are held. It can miss. */
   public static ReleasePlan create(PatientImage image, List<String> keys, Hashes hashes) {
-    HeldGroups groups = new HeldGroups(image.getLedger());
+    HeldGroups groups = new HeldGroups(image);
     Trial trial = tryWrites(image, groups, groups.listGroups(keys), hashes);
     return new ReleasePlan(
         trial.steps,
@@ -82,11 +82,11 @@ public record ReleasePlan(
   }
 
   /**
-   * Returns about the size of the writes and records that a plan of {@code keys} loads. It loads
-   * none of them.
+   * Returns about the size of the writes and records that a plan of {@code keys} loads. It keeps
+   * none of them in memory.
    */
   public static long countInputBytes(PatientImage image, List<String> keys) {
-    return countWriteInputBytes(image, new HeldGroups(image.getLedger()).listGroups(keys));
+    return countWriteInputBytes(image, new HeldGroups(image).listGroups(keys));
   }
 
   static long countWriteInputBytes(PatientImage image, List<HeldMutation> writes) {
@@ -111,7 +111,7 @@ public record ReleasePlan(
    */
   public static void visitSteps(
       PatientImage image, List<String> keys, long maxBytes, Hashes hashes, Consumer<Step> visitor) {
-    HeldGroups groups = new HeldGroups(image.getLedger());
+    HeldGroups groups = new HeldGroups(image);
     Set<String> visitedKeys = new HashSet<>();
     Deque<List<String>> parts = new ArrayDeque<>(List.of(keys));
     while (!parts.isEmpty()) {
@@ -144,7 +144,8 @@ public record ReleasePlan(
     Planner planner = new Planner(image, new RecordDraft(image, records, hashes), hashes);
 
     List<Step> steps = new ArrayList<>();
-    loaded.forEach(held -> steps.add(planner.planStep(held, groups.getBasis(held))));
+    loaded.forEach(
+        held -> steps.add(planner.planStep(groups.completeBasis(held), groups.getBasis(held))));
     return new Trial(steps, records, planner.draft);
   }
 

@@ -234,7 +234,7 @@ public final class ReviewDecider {
 
   private void releaseGroups(Command.Review review, PartitionConfig config) {
     boolean isCopy = review.action().isCopy();
-    HeldGroups groups = new HeldGroups(image.getLedger());
+    HeldGroups groups = new HeldGroups(image);
     List<HeldMutation> writes = groups.listGroups(review.keys());
     Set<String> keys = new HashSet<>(review.keys());
     List<String> missingKeys =

@@ -86,6 +86,10 @@ public record Basis(List<Source> sources, boolean isStated, boolean isLost, Poli
     return wholeRecords.stream().filter(namedRecords::add).toList();
   }
 
+  boolean hasWholeRecordIds() {
+    return sources.stream().anyMatch(source -> source.version == Source.UNWRITTEN_RECORD);
+  }
+
   /** Returns the {@code sources} that are writes. */
   public List<Source> listDependencies() {
     return sources.stream().filter(source -> source.version != Source.UNWRITTEN_RECORD).toList();

@@ -61,6 +61,10 @@ public record HeldMutation(
         new CommitLog.Commit(actor, timeMillis));
   }
 
+  public HeldMutation withBasis(Basis replacement) {
+    return new HeldMutation(write, operations, baseVersion, refusedCallIds, replacement, discard);
+  }
+
   HeldMutation withOperations(Operations replacement) {
     return new HeldMutation(write, replacement, baseVersion, refusedCallIds, basis, discard);
   }

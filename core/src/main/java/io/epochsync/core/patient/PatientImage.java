@@ -9,10 +9,13 @@ import io.epochsync.protocol.Operations;
 import io.epochsync.protocol.ScratchArray;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -254,6 +257,39 @@ public final class PatientImage {
   /** As {@link #loadRecords}, for {@link #getStatus} only. */
   public void loadStatuses(Collection<String> recordIds) {
     loadPages(() -> records.listRecordLoads(recordIds, false));
+  }
+
+  /**
+   * Returns the IDs with one of {@code idHashes} among the live, deleted and purged records, by
+   * hash. It reads every page.
+   */
+  public Map<Long, String> findRecordIds(Set<Long> idHashes) {
+    loadPages(
+        () ->
+            records.getPages().stream()
+                .filter(page -> page.streamCandidateIds(idHashes) == null)
+                .map(page -> new RecordSearch(page, idHashes, hashes))
+                .toList());
+    return records.getPages().stream()
+        .flatMap(page -> Objects.requireNonNull(page.streamCandidateIds(idHashes)))
+        .filter(id -> idHashes.contains(hashes.hashText(id)))
+        .collect(Collectors.toMap(hashes::hashText, id -> id, (first, _) -> first));
+  }
+
+  /**
+   * Returns the hashes of the whole records of {@code held} whose IDs it lacks. Release 0.3.0
+   * stored only hashes.
+   */
+  public List<Long> listUnnamedWholeRecords(HeldMutation held) {
+    Basis basis = held.basis();
+    if (basis == null || basis.policies().wholeRecords().isEmpty() || basis.hasWholeRecordIds()) {
+      return List.of();
+    }
+    Set<Long> namedHashes =
+        held.operations().listRecords().stream().map(hashes::hashText).collect(Collectors.toSet());
+    return basis.policies().wholeRecords().stream()
+        .filter(hash -> !namedHashes.contains(hash))
+        .toList();
   }
 
   public RecordState getRecord(String record) {

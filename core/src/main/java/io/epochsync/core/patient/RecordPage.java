@@ -10,9 +10,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * only collects the journal entries that change it. Not thread-safe, except for {@link #readRange}.
  */
 final class RecordPage implements ContentPage {
+  /** The last completed search. */
+  @Nullable RecordSearch search;
+
   /** Null for the only page of a patient, which is part of the image row. */
   private final @Nullable Header header;
 
@@ -133,6 +138,27 @@ final class RecordPage implements ContentPage {
     RecordExcerpt excerpt = valueExcerpts.get(record);
     excerpt = excerpt == null && !needsValues ? statusExcerpts.get(record) : excerpt;
     return excerpt == null ? null : excerpt.range.getOrCreateRecord(record);
+  }
+
+  /**
+   * Returns record IDs that include all with one of {@code idHashes}, or null if that needs a
+   * search.
+   */
+  @Nullable Stream<String> streamCandidateIds(Set<Long> idHashes) {
+    if (range != null) {
+      return range.records.keySet().stream();
+    }
+    if (search == null || !search.idHashes.containsAll(idHashes)) {
+      return null;
+    }
+    return Stream.concat(
+        search.foundIds.stream(),
+        deferredEntries.stream()
+            .flatMap(
+                entry ->
+                    entry.kind() == JournalEntry.Kind.RECORD_PURGED
+                        ? Stream.of(entry.key())
+                        : entry.operations().listRecords().stream()));
   }
 
   /** Returns an excerpt that is not loaded yet. Each later entry must change only one record. */

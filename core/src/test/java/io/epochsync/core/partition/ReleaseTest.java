@@ -8,9 +8,11 @@ import io.epochsync.core.command.Authority;
 import io.epochsync.core.command.Command;
 import io.epochsync.core.command.Command.Review.Action;
 import io.epochsync.core.command.CommandResult;
+import io.epochsync.core.command.Decision;
 import io.epochsync.core.command.WriteOutcome;
 import io.epochsync.core.model.Author;
 import io.epochsync.core.model.FeatureLevel;
+import io.epochsync.core.patient.Basis;
 import io.epochsync.core.patient.CommitLog;
 import io.epochsync.core.patient.ConflictFinder;
 import io.epochsync.core.patient.HeldWrite;
@@ -29,8 +31,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checked releases of held writes. */
 final class ReleaseTest extends PatientFixture {
@@ -231,6 +236,51 @@ final class ReleaseTest extends PatientFixture {
     assertThat(releaseWrites(null, "a")).containsExactly(refusal);
     assertThat(releaseWrites(null, "b")).containsExactly(refusal);
     assertThat(releaseWrites(2L, "a")).containsExactly(createReleased(3));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void purgeOfAWholeRecordIsAChangeForAWriteThatHasOnlyItsHash(boolean hasOperation) {
+    holdWithHashes("a", hasOperation ? updateChart("dose", 7) : Operation.create("note"));
+    cluster.purgePatient("p1", "chart");
+    var refusal = new WriteOutcome.Conflicting(2, List.of(new Conflict("chart", null)));
+
+    assertThat(findReview("a").plan().records()).contains("chart");
+    assertThat(releaseWrites(null, "a")).containsExactly(refusal);
+    assertThat(releaseWrites(1L, "a")).containsExactly(refusal);
+    assertThat(releaseWrites(2L, "a")).containsExactly(createReleased(3));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void writeThatHasOnlyTheHashesOfItsWholeRecordsConflictsWithTheirChanges(boolean isFolded) {
+    Operation[] fillers =
+        IntStream.range(0, 200)
+            .mapToObj(
+                index ->
+                    Operation.create(
+                        "f" + index, TestCluster.createField("text", "x".repeat(5_000))))
+            .toArray(Operation[]::new);
+    // These records are in another page than the whole ones.
+    holdWithHashes("f150-a", Operation.create("f150-c"));
+    holdWithHashes("f150-b", Operation.create("f150-d"));
+    writeOperations("fillers", fillers);
+    cluster.getLeader(home).writeCheckpoint();
+    cluster.getLeader(home).reloadPartition();
+    assertThat(releaseWrites(null, "f150-a")).containsExactly(createReleased(3));
+
+    writeOperations("b", updateChart("dose", 1), Operation.create("order", Field.of("dose", "2")));
+    if (isFolded) {
+      writeOperations("more", fillers);
+      cluster.getLeader(home).writeCheckpoint();
+      cluster.getLeader(home).reloadPartition();
+    }
+
+    assertThat(releaseWrites(null, "f150-b"))
+        .containsExactly(
+            new WriteOutcome.Conflicting(
+                isFolded ? 5 : 4,
+                List.of(new Conflict("chart", "dose"), new Conflict("order", "dose"))));
   }
 
   @Test
@@ -454,6 +504,24 @@ final class ReleaseTest extends PatientFixture {
   private static Operations describeChart(int dose) {
     return Operations.of(
         Operation.create("chart", Field.of("pulse", "60"), Field.of("dose", "" + dose)));
+  }
+
+  /** Commits a hold as release 0.3.0 decided it, with the whole records "chart" and "order". */
+  private void holdWithHashes(String key, Operation operation) {
+    Partition partition = cluster.getLeader(home).getPartition();
+    var policies = new ConflictPolicies(List.of(), List.of("chart", "order"));
+    var basis =
+        new Basis(List.of(), true, false, Basis.Policies.of(policies, partition.getHashes()));
+    Mutation mutation = createDependent(key, 1, List.of(), Operation.create(key), operation);
+    long entryCount = cluster.getTeam(home).findCopy("p1").getDecidedEntryCount();
+    Command hold =
+        new Command.DecidedPush(
+            new Command.Push(home.name(), NURSE, new Authority.AsMember(), List.of(mutation)),
+            List.of(new Decision.HoldWithBasis(entryCount, Reason.CONFLICT, basis)),
+            partition.getAppliedIndex(),
+            cluster.getTimeMillis());
+    assertThat(TestCluster.getResult(cluster.commitCommand(home.partition(), hold)).reason())
+        .isEqualTo(Reason.CONFLICT);
   }
 
   private void holdOperations(String key, Operation... operations) {
