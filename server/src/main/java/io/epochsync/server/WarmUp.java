@@ -48,9 +48,9 @@ final class WarmUp implements AutoCloseable {
       while (!node.getReadiness().isReady()) {
         Thread.sleep(READINESS_POLL_MILLIS);
       }
-      listHeldWrites(node, null, MIXED_PAGE_LIMIT);
+      listHeldWrites(node.getHeldWriteService(), null, MIXED_PAGE_LIMIT);
       for (TeamRef team : node.getClusterService().listTeams(null, TEAM_COUNT).get().items()) {
-        listHeldWrites(node, team.name(), TEAM_PAGE_LIMIT);
+        listHeldWrites(node.getHeldWriteService(), team.name(), TEAM_PAGE_LIMIT);
       }
     } catch (InterruptedException stop) {
       Thread.currentThread().interrupt();
@@ -59,12 +59,12 @@ final class WarmUp implements AutoCloseable {
     }
   }
 
-  private static void listHeldWrites(ClusterNode node, @Nullable String team, int limit)
+  static void listHeldWrites(HeldWriteService service, @Nullable String team, int limit)
       throws ExecutionException, InterruptedException {
     var filter = new HeldWriteService.Filter(team, null, null, false, null, null);
     for (int attempt = 1; ; attempt++) {
       try {
-        var listing = node.getHeldWriteService().listHeldWrites(filter, null, null, limit).get();
+        var listing = service.listHeldWrites(filter, null, null, limit).get();
         var _ = Response.createListing("held", listing, HeldDocuments::describeWrite).body().get();
         return;
       } catch (ExecutionException failure) {
