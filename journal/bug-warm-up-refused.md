@@ -6,6 +6,6 @@ Found by a developer (a model). The log said "the warm-up failed", and the first
 
 **Fix.** It makes up to 5 attempts, 200 ms apart.
 
-**Test.** None: the refusal depends on the timing of a real start, and only changes a log line and the first requests' latency.
+**Test.** `WarmUpTest`.
 
 **Cost.** Up to 4 more calls for each listing, in the background.

@@ -34,7 +34,7 @@ workers. These are the places that no tester had reproduced. "By reading" means 
 
 | Place | Result |
 | --- | --- |
-| `PartitionRouter.encodeRefusal`, `Messenger.serveRequest`, `CommandQueue.proposeEntry` | Fixed: an oversized command, request or response fails alone, with `too_large`. An unexpected error is logged, and stays a 503. |
+| `PartitionRouter.encodeRefusal`, `Messenger.serveRequest`, `CommandQueue.proposeEntry` | Fixed: an oversized command, request or response fails alone, with `too_large`. An unexpected error is logged, and stays a 503. `OversizedRequestTest` covers commands and requests. |
 | `HandoffSender`, `OutboxShipper`, `AccessDriver`, `DeviceConfirmations`, `EntryApplier`, `ClusterNode.attemptDeclaration` | Each must retry, and now logs a failure that lasts for 30 s. `FailureLogTest`. |
 | `StatusJob.readPatient` | It still answers `retry`, and now logs an unexpected error. |
 | `Directories.attemptAtHome` | Fixed: a review that must be routed again is not logged. `CopyAdmissionTest.releaseThatWaitsForAHandoffAddsNoLogEntries`. |

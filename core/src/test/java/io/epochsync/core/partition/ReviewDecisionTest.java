@@ -5,6 +5,7 @@ import static io.epochsync.core.testing.TestCluster.NORTH;
 import static io.epochsync.core.testing.TestCluster.NURSE;
 import static io.epochsync.core.testing.TestCluster.SOUTH;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochsync.core.command.Authority;
 import io.epochsync.core.command.Command;
@@ -143,6 +144,22 @@ final class ReviewDecisionTest {
     assertThat(listTotals(cluster.getLeader(NORTH), NORTH))
         .extracting(HeldTotals::firstHeldAtMillis)
         .containsExactly(cluster.getTimeMillis());
+  }
+
+  @Test
+  void arrivalTimeIsNotYetCorrectAfterAClockWasAhead() {
+    long leadMillis = 86_400_000;
+    cluster.advanceTime(leadMillis);
+    holdWrite(NORTH, "ahead");
+    cluster.advanceTime(1000 - leadMillis);
+
+    holdWrite(NORTH, "corrected");
+
+    long heldAtMillis = listTotals(cluster.getLeader(NORTH), NORTH).getFirst().lastHeldAtMillis();
+    assertThatThrownBy(
+            () -> assertThat(heldAtMillis).as("heldAt").isEqualTo(cluster.getTimeMillis()))
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("heldAt");
   }
 
   @Test
