@@ -408,6 +408,29 @@ it('copies the dependents of a discarded write together, after a confirmation', 
   assert.deepEqual(await readFields('plan'), { aid: 'frame', metres: 50 });
 });
 
+it('says that a colleague has copied a write into the chart, also under Discarded', async () => {
+  const panel = getPanel('Held writes');
+  const edit = createEdit('p3', 'copied-order', { drug: 'warfarin' });
+  await pushHeldMutations([{ key: 'copied', after: [{ key: 'unknown' }], ...edit }]);
+  await openReview('copied');
+
+  await cluster.sendRequest('POST', '/v1/admin/patients/p3/held/copied/copy', {}, colleagueToken);
+
+  await dialog.getByText('A colleague decided first: doctor-1 copied this write').waitFor();
+  await getButton(dialog, 'Cancel').click();
+  await getButton(panel, 'Discarded').click();
+  await searchPanel('Held writes', 'p3');
+  await waitForTexts(panel.locator('.key'), ['copied']);
+  await panel.getByText('Discarded or copied').waitFor();
+  await getButton(panel, 'Read').click();
+  await dialog.getByText('Copied into the chart by doctor-1').waitFor();
+  await getButton(dialog, 'Purge').click();
+  await dialog.getByText('The copy stays in the chart').waitFor();
+  assert.doesNotMatch(await dialog.textContent(), /not in the chart|Discarded/);
+  await confirmDecision(page, 'Purge permanently', 'The copy stays in the chart');
+  await getButton(panel, 'Held').click();
+});
+
 it('explains a lost base, and shows the digits of numbers', async () => {
   const mutation = {
     key: 'restored',

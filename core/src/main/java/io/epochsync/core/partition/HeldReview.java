@@ -16,9 +16,14 @@ import java.util.stream.Stream;
  * @param version the patient's current version
  * @param plan the release of the write's group, which has no steps if the write is discarded
  * @param commits by version, the known commits and one for each step of {@code plan}
+ * @param isCopied whether the write is discarded because a reviewer has copied it into the chart
  */
 public record HeldReview(
-    HeldMutation held, long version, ReleasePlan plan, Map<Long, CommitLog.Commit> commits) {
+    HeldMutation held,
+    long version,
+    ReleasePlan plan,
+    Map<Long, CommitLog.Commit> commits,
+    boolean isCopied) {
   /** Reviews {@code held}, which is in the ledger of {@code image}. */
   public static HeldReview create(PatientImage image, HeldMutation held, Hashes hashes) {
     List<String> keys = List.of(held.write().key());
@@ -30,7 +35,11 @@ public record HeldReview(
       commits.put(++version, new CommitLog.Commit(write.author().user(), write.heldAtMillis()));
     }
     return new HeldReview(
-        image.readHeldMutations(keys).getFirst(), image.getVersion(), plan, commits);
+        image.readHeldMutations(keys).getFirst(),
+        image.getVersion(),
+        plan,
+        commits,
+        held.discard() != null && WriteStatus.hasCopy(image, held.write().key()));
   }
 
   /** Returns everything in the review that has field values. */

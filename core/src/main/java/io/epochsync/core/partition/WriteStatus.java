@@ -53,12 +53,15 @@ public record WriteStatus(
             });
     MutationResult result = outcome == null ? null : outcome.toResult(Operations.EMPTY);
     boolean isCopied =
-        result != null
-            && result.reason() == MutationResult.Reason.DISCARDED
-            && image.findOutcome(ReviewDecider.createCopyKey(key), 0) != null;
+        result != null && result.reason() == MutationResult.Reason.DISCARDED && hasCopy(image, key);
     return new WriteStatus(
         isCopied ? HeldWrite.COPIED_RESULT : result,
         List.copyOf(purgedRecords),
         outcome == null && image.mayHaveExpired(key, author, keyHorizonMillis));
+  }
+
+  /** Returns whether a reviewer has copied the discarded write {@code key} into the chart. */
+  static boolean hasCopy(PatientImage image, String key) {
+    return image.findOutcome(ReviewDecider.createCopyKey(key), 0) != null;
   }
 }

@@ -103,7 +103,8 @@ public final class HeldDocuments {
     if (discard != null) {
       description
           .put("discardedBy", discard.user())
-          .put("discardedAt", Documents.formatTime(discard.timeMillis()));
+          .put("discardedAt", Documents.formatTime(discard.timeMillis()))
+          .put("isCopied", review.isCopied());
     }
     JsonOutput output = openWrite(description, review.held());
     output.writeName("group").writeSymbol('[');

@@ -13,7 +13,7 @@ import { MAX_LISTING_LIMIT, readListing } from './listing.js';
  *   overwrites: {record: string, field?: string}[]}} GroupWrite
  * @typedef {{record: string, current: Fields | null, result: Fields | null}} RecordPreview
  * @typedef {HeldWrite & {operations: Operation[], version: number, history: string, group: GroupWrite[],
- *   records: RecordPreview[], discardedBy?: string, discardedAt?: string}} HeldReview
+ *   records: RecordPreview[], discardedBy?: string, discardedAt?: string, isCopied?: boolean}} HeldReview
  * @typedef {HeldReview & {overlapWarning: string, isDecidable: boolean}} AssessedReview
  * @typedef {Map<string, string[]>} RecordCache the records of held writes, by patient and key
  * @typedef {{at: string, actor: string, action: string, key: string | null}} AuditEvent

@@ -32,19 +32,34 @@ const REASONS = {
     'Key expired',
     'It is so old that the server cannot tell whether it was applied before.',
   ],
-  discarded: ['Discarded', 'It is not in the chart, and stays readable until it is purged.'],
+};
+/**
+ * The server lists a copied write as discarded. Only its review tells the two apart.
+ *
+ * @type {Record<string, [label: string, explanation: string]>}
+ */
+const DECISIONS = {
+  discarded: ['Discarded or copied', ''],
+  confirmed_discard: [
+    'Discarded',
+    'It is not in the chart, and stays readable until it is purged.',
+  ],
+  confirmed_copy: [
+    'Copied',
+    "It was applied under the reviewer's name. This original stays readable until it is purged.",
+  ],
 };
 const OPERATION_VERBS = { create: 'Writes', update: 'Changes', delete: 'Deletes' };
 
 /** The label of each reason for which a write can be held. */
-export const HOLD_REASON_LABELS = Object.entries(REASONS).flatMap(([reason, [label]]) =>
-  reason === 'discarded' ? [] : [/** @type {[string, string]} */ ([reason, label])],
+export const HOLD_REASON_LABELS = Object.entries(REASONS).map(
+  ([reason, [label]]) => /** @type {[string, string]} */ ([reason, label]),
 );
 
 /** @param {Origin} write */
 export function renderReasonBadge({ reason }) {
-  const label = REASONS[reason]?.[0] ?? reason.replaceAll('_', ' ');
-  return renderBadge(reason === 'discarded' ? 'neutral' : 'warning', label);
+  const label = (REASONS[reason] ?? DECISIONS[reason])?.[0] ?? reason.replaceAll('_', ' ');
+  return renderBadge(reason in DECISIONS ? 'neutral' : 'warning', label);
 }
 
 /**
@@ -55,10 +70,13 @@ export function renderReasonBadge({ reason }) {
 export function renderReview(review) {
   const { status, admissionTeam, group, records } = review;
   if (status === 'discarded') {
+    const [verb, reason] = review.isCopied
+      ? ['Copied into the chart', 'confirmed_copy']
+      : ['Discarded', 'confirmed_discard'];
     return html`<p>
-        Discarded by <strong>${review.discardedBy}</strong>, ${formatTime(review.discardedAt)}.
+        ${verb} by <strong>${review.discardedBy}</strong>, ${formatTime(review.discardedAt)}.
       </p>
-      <article class="held-write">${renderWrite(review)}</article>`;
+      <article class="held-write">${renderWrite({ ...review, reason })}</article>`;
   }
   const groupTitle = `${formatCount(group.length, 'held write')}, decided together in this order`;
   return html`${admissionTeam && html`<p>A release also admits this new patient to team ${admissionTeam}.</p>`}
@@ -154,7 +172,7 @@ function renderWrite(write, numberText = '') {
       ${numberText}Written by <strong>${user}</strong>${device ? ` on device ${device}` : ''}, and
       received ${formatTime(heldAt)}.
     </p>
-    <p>${renderReasonBadge(write)} ${REASONS[reason]?.[1]}</p>
+    <p>${renderReasonBadge(write)} ${(REASONS[reason] ?? DECISIONS[reason])?.[1]}</p>
     ${operations.map(renderOperation)}
     <code class="key">${key}</code>`;
 }

@@ -20,6 +20,8 @@ const DECISION_VERBS = {
   discarded_write_purged: 'purged',
 };
 
+const COPY_REMAINS_TEXT = 'The copy stays in the chart until its records are purged.';
+
 /**
  * The dialog steps in which an operator decides on the group of one held write, or reads and purges
  * a discarded one. A decision names all keys that its step shows, and the version that it shows.
@@ -119,8 +121,8 @@ export class Review {
   }
 
   /** @param {HeldReview} review a discarded write */
-  #describeDiscard({ discardedBy = '', discardedAt }) {
-    return this.#describeDecision(discardedBy, 'discarded', discardedAt);
+  #describeDiscard({ discardedBy = '', discardedAt, isCopied }) {
+    return this.#describeDecision(discardedBy, isCopied ? 'copied' : 'discarded', discardedAt);
   }
 
   /**
@@ -214,10 +216,12 @@ export class Review {
    */
   #createPurgeStep(review) {
     const field = createReferenceField();
-    const run = () => this.#runDecision(review, () => this.#purgeWrite(field.getValue()));
+    const run = () => this.#runDecision(review, () => this.#purgeWrite(review, field.getValue()));
     const step = this.#createStep(
       review,
-      "A purge erases this text from the server and from its author's tablet. It cannot be undone.",
+      review.isCopied
+        ? `A purge erases only this original, and cannot be undone. ${COPY_REMAINS_TEXT}`
+        : "A purge erases this text from the server and from its author's tablet. It cannot be undone.",
       [{ label: 'Purge permanently', className: 'danger', run }],
     );
     return { ...step, content: [field.content, step.content] };
@@ -287,16 +291,18 @@ export class Review {
   }
 
   /**
+   * @param {HeldReview} review a discarded write
    * @param {string | undefined} reference
    * @returns {Promise<Step>}
    */
-  async #purgeWrite(reference) {
-    const { patient, key } = this.#write;
+  async #purgeWrite({ patient, key, isCopied }, reference) {
     const body = { scope: 'write', patient, key, reference };
     const { changed } = /** @type {{changed: boolean}} */ (
       await this.#api.sendChange('POST', 'purges', body)
     );
-    const text = 'Purged. No node serves the text, and the next sweep erases it from their disks.';
+    const text = isCopied
+      ? `Purged the original. ${COPY_REMAINS_TEXT}`
+      : 'Purged. No node serves the text, and the next sweep erases it from their disks.';
     return changed
       ? { title: this.#title, content: renderAlert('success', text) }
       : this.#createDecidedStep(true);
