@@ -307,7 +307,7 @@ it('does not release into a record that has changed without a conflict', async (
   await confirmDecision(page, 'Release to the chart', 'Applied as');
 });
 
-it('confirms before it removes a field or deletes a record', async () => {
+it('confirms before it removes a field, deletes a record or undoes its deletion', async () => {
   for (const [operation, warning, expectedFields] of [
     [
       { op: 'update', unset: ['route'] },
@@ -315,6 +315,11 @@ it('confirms before it removes a field or deletes a record', async () => {
       { dose: '5 mg' },
     ],
     [{ op: 'delete' }, 'This deletes record order.', undefined],
+    [
+      { op: 'create', set: { dose: '5 mg' } },
+      'This undoes the deletion of record order.',
+      { dose: '5 mg' },
+    ],
   ]) {
     const previousFields = await readFields('order');
     const key = `${operation.op}-order`;

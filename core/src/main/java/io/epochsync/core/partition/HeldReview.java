@@ -5,9 +5,12 @@ import io.epochsync.core.patient.CommitLog;
 import io.epochsync.core.patient.HeldMutation;
 import io.epochsync.core.patient.HeldWrite;
 import io.epochsync.core.patient.PatientImage;
+import io.epochsync.core.patient.RecordStatus;
 import io.epochsync.protocol.Operations;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -17,13 +20,15 @@ import java.util.stream.Stream;
  * @param plan the release of the write's group, which has no steps if the write is discarded
  * @param commits by version, the known commits and one for each step of {@code plan}
  * @param isCopied whether the write is discarded because a reviewer has copied it into the chart
+ * @param deletedRecords those records of {@code plan} that have been deleted
  */
 public record HeldReview(
     HeldMutation held,
     long version,
     ReleasePlan plan,
     Map<Long, CommitLog.Commit> commits,
-    boolean isCopied) {
+    boolean isCopied,
+    Set<String> deletedRecords) {
   /** Reviews {@code held}, which is in the ledger of {@code image}. */
   public static HeldReview create(PatientImage image, HeldMutation held, Hashes hashes) {
     List<String> keys = List.of(held.write().key());
@@ -39,7 +44,10 @@ public record HeldReview(
         image.getVersion(),
         plan,
         commits,
-        held.discard() != null && WriteStatus.hasCopy(image, held.write().key()));
+        held.discard() != null && WriteStatus.hasCopy(image, held.write().key()),
+        plan.records().stream()
+            .filter(record -> image.getStatus(record) == RecordStatus.DELETED)
+            .collect(Collectors.toSet()));
   }
 
   /** Returns everything in the review that has field values. */

@@ -121,6 +121,9 @@ public final class HeldDocuments {
       output.writeSeparator().writeSymbol('{').writeMember("record", record);
       EventWriter.writeFields(output.writeName("current"), current.get(record));
       EventWriter.writeFields(output.writeName("result"), result.get(record));
+      if (review.deletedRecords().contains(record)) {
+        output.writeName("isDeleted").writeBoolean(true);
+      }
       output.writeSymbol('}');
     }
     return output.writeSymbol(']').writeSymbol('}').toByteArray();

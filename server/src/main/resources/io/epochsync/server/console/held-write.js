@@ -11,7 +11,7 @@ import { MAX_LISTING_LIMIT, readListing } from './listing.js';
  * @typedef {Origin & {operations: Operation[], missingDependencies: string[],
  *   action: 'release' | 'copy', conflicts: Conflict[],
  *   overwrites: {record: string, field?: string}[]}} GroupWrite
- * @typedef {{record: string, current: Fields | null, result: Fields | null}} RecordPreview
+ * @typedef {{record: string, current: Fields | null, result: Fields | null, isDeleted?: boolean}} RecordPreview
  * @typedef {HeldWrite & {operations: Operation[], version: number, history: string, group: GroupWrite[],
  *   records: RecordPreview[], discardedBy?: string, discardedAt?: string, isCopied?: boolean}} HeldReview
  * @typedef {HeldReview & {overlapWarning: string, isDecidable: boolean}} AssessedReview

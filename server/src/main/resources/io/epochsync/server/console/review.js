@@ -361,7 +361,10 @@ function hasConflicts({ group }) {
  * @param {HeldReview} review
  */
 export function listRisks(review) {
-  const risks = review.records.flatMap(({ record, current, result }) => {
+  const risks = review.records.flatMap(({ record, current, result, isDeleted }) => {
+    if (isDeleted && result) {
+      return `This undoes the deletion of record ${record}.`;
+    }
     if (current && !result) {
       return `This deletes record ${record}.`;
     }
