@@ -1481,6 +1481,7 @@ components:
         history: {type: string, description: Identifies the versions of the review across restores.}
         discardedBy: {$ref: "#/components/schemas/IdentityId"}
         discardedAt: {$ref: "#/components/schemas/Time"}
+        isCopied: {type: boolean, description: Whether a reviewer has copied the discarded write into the chart.}
         baseVersion: {type: integer, format: int64}
         version: {type: integer, format: int64}
         operations: {type: array, items: {$ref: "#/components/schemas/Operation"}}
@@ -1510,6 +1511,7 @@ components:
         record: {$ref: "#/components/schemas/Id"}
         current: {type: [object, "null"], description: Null if the record does not exist.}
         result: {type: [object, "null"], description: The record after a release.}
+        isDeleted: {const: true, description: Present if current is null because the record was deleted.}
     Release:
       type: object
       properties:
