@@ -12,6 +12,6 @@ That fix made its test hang in WebKitGTK in a full CI run. WebKit omits the `abo
 
 **Rejected.** The reload after a failed commit, because it deletes the writes that it does not know. Rejecting on the requests' `error` events, because WebKit omits those too for a blocked transaction.
 
-**Test.** The five tests of the back/forward cache in `browsers.test.js`, which dispatch the events. The tester's script passes with real navigation in WebKitGTK.
+**Test.** The five tests of the back/forward cache in `browsers.test.js`, which dispatch the events. Each fails if its part of the fix is removed; the last simulates Chromium's late `abort()`. The tester's script passes with real navigation in WebKitGTK.
 
 **Cost.** A `write` in a `pagehide` listener, or one that is queued behind an aborted transaction, throws if the page is being cached. A form that was open follows the rules of a restart. Safari was not tried.

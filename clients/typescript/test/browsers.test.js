@@ -141,8 +141,12 @@ for (const [name, server] of serversByBrowser) {
     });
 
     it('reports the outcome of a commit that the back/forward cache interrupts', async () => {
-      const { isResolved, isStored } = await server.call('commitBeforePageCache');
+      const { isResolved, isStored } = await server.call('commitBeforePageCache', false);
       assert.equal(isResolved, isStored);
+      assert.deepEqual(await server.call('commitBeforePageCache', true), {
+        isResolved: true,
+        isStored: true,
+      });
     });
 
     for (const release of RELEASES) {

@@ -134,8 +134,12 @@ const application = {
     await store.close();
     return results.map(({ status }) => status);
   },
-  /** Returns whether a commit resolved, and whether its row exists, if the page was cached in the task after its last request. */
-  commitBeforePageCache: async () => {
+  /**
+   * Returns whether a commit resolved, and whether its row exists, if the page was cached in the task after its last request.
+   *
+   * @param ignoresAbort whether `abort` returns without an effect, as Chromium's does once it has sent the commit
+   */
+  commitBeforePageCache: async (ignoresAbort) => {
     const store = await openIndexedDbStore('cached-outcome');
     const key = crypto.randomUUID();
     const batch = new WriteBatch();
@@ -150,9 +154,12 @@ const application = {
     const { port1, port2 } = new MessageChannel();
     lastRequest.addEventListener('success', () => port1.postMessage(''));
     await new Promise((resolve) => (port2.onmessage = resolve));
+    const { abort } = IDBTransaction.prototype;
+    IDBTransaction.prototype.abort = ignoresAbort ? () => undefined : abort;
     for (const type of ['pagehide', 'pageshow']) {
       globalThis.dispatchEvent(new PageTransitionEvent(type, { persisted: true }));
     }
+    IDBTransaction.prototype.abort = abort;
     const [{ status }] = await commit;
     await store.resume();
     const metadata = await store.readMetadata().finally(() => store.close());
