@@ -1,5 +1,6 @@
 // The tests are the steps of one session, and run in order.
 import assert from 'node:assert/strict';
+import { randomBytes } from 'node:crypto';
 import { after, before, it } from 'node:test';
 import { saveScreenshot, waitForTexts } from '../../clients/typescript/test/support/browser.js';
 import { createEdit } from '../../clients/typescript/test/support/cluster.js';
@@ -434,6 +435,22 @@ it('says that a colleague has copied a write into the chart, also under Discarde
   assert.doesNotMatch(await dialog.textContent(), /not in the chart|Discarded/);
   await confirmDecision(page, 'Purge permanently', 'The copy stays in the chart');
   await getButton(panel, 'Held').click();
+});
+
+it('opens a review whose download takes longer than the read timeout', async () => {
+  await pushHeldEdits({ large: ['photo', { data: randomBytes(150_000).toString('base64') }] });
+  const session = await page.context().newCDPSession(page);
+  // The review has the value three times, which takes 8 s.
+  await session.send('Network.emulateNetworkConditions', {
+    offline: false,
+    latency: 0,
+    downloadThroughput: 75_000,
+    uploadThroughput: -1,
+  });
+
+  await openReview('large').finally(() => session.detach());
+
+  await confirmRiskyDecision(page, 'Discard', 'Discarded.');
 });
 
 it('explains a lost base, and shows the digits of numbers', async () => {

@@ -1,3 +1,5 @@
+import { SilenceTimeout } from './silence-timeout.js';
+
 const READ_TIMEOUT_MILLIS = 5000;
 const CHANGE_TIMEOUT_MILLIS = 10_000;
 const CHANGE_EXPIRY_MILLIS = 30_000;
@@ -157,7 +159,7 @@ export class AdminApi {
    *
    * @param {string} path
    * @param {RequestOptions} options
-   * @param {number} timeoutMillis for each node
+   * @param {number} timeoutMillis how long each node may send nothing
    */
   async #sendToAnyNode(path, options, timeoutMillis) {
     /** @type {Map<string, string>} */
@@ -194,13 +196,20 @@ export class AdminApi {
    * @param {number} timeoutMillis
    */
   async #sendToNode(url, options, timeoutMillis) {
-    const response = await fetch(url, {
-      ...options,
-      headers: { ...options.headers, Authorization: `Bearer ${this.#token}` },
-      cache: 'no-store',
-      signal: AbortSignal.any([this.#closeController.signal, AbortSignal.timeout(timeoutMillis)]),
-    });
-    const text = await response.text();
+    const timeout = new SilenceTimeout(url, timeoutMillis);
+    let response, text;
+    try {
+      response = await fetch(url, {
+        ...options,
+        headers: { ...options.headers, Authorization: `Bearer ${this.#token}` },
+        cache: 'no-store',
+        signal: AbortSignal.any([this.#closeController.signal, timeout.signal]),
+      });
+      text = await timeout.readText(response);
+    } finally {
+      timeout.cancel();
+    }
+    this.#closeController.signal.throwIfAborted();
     if (response.ok) {
       return text;
     }
