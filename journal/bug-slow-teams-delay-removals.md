@@ -1,12 +1,10 @@
-# With many slow teams, a removal waits for the other teams' downloads (open)
+# With many slow teams, a removal waited for the other teams' downloads
 
 An independent tester (a model) found it. A TypeScript client followed seven teams with a `fetch` that does not stream, at 4 KB/s for each connection.
-Six teams got a change of 930 KB. The removal of a patient of the seventh took 56 s, and 0.4 s with one slow team. It is no regression of
-[the fix for two slow teams](bug-large-change-stalls-react-native.md).
+Six teams got a change of 930 KB. The removal of a patient of the seventh took 56 s, and 0.4 s with one slow team.
 
-- **Cause.** In `PullScheduler.pullInTurn`, a probe's page includes the large change, so it holds one of the two shared connections for the request
-  timeout of 20 s. The seventh team queues behind the probes of all six.
-- **Fix.** None was attempted: it was found too late to test one.
-- **Left to try.** A pull that returns only removals, which changes the protocol. Or keep one connection for teams whose last probe completed,
-  which would not help with the first probes after a large change.
-- **Test.** `network.test.js`, "does not yet probe a team while other teams' slow probes are pending", expects the failure.
+- **Cause.** A page has at least one change, so even a probe can hold a shared connection for a whole download. The Java client and a `fetch` that streams had the same fault, without the bound of the request timeout.
+- **Fix.** A team that has waited 5 s for a connection pulls its removals on one further connection, and keeps its position in the queue. That pull has no token, so the server answers it with removals or 401, and never with data. It needs no change of the protocol.
+- **Rejected.** Aborting slow probes: without a stream, a slow response cannot be told from a busy node, and the delay would still grow with the number of teams.
+- **Test.** `network.test.js`, "gets a removal while slow teams have all connections", and `ManyTeamsTest.getsRemovalWhileLargeChangesOccupyAllConnections`.
+- **Cost.** One more connection, and a 401 for each waiting team every 5 s. A team's removals still wait for the page that this team is downloading.

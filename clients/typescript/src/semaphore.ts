@@ -44,3 +44,14 @@ export class Semaphore {
     }
   }
 }
+
+/** Runs the actions that have the same key one at a time, in call order. */
+export class KeyedMutex {
+  private readonly mutexes = new Map<string, Semaphore>();
+
+  runExclusive<T>(key: string, action: () => Promise<T>): Promise<T> {
+    const mutex = this.mutexes.get(key) ?? new Semaphore(1);
+    this.mutexes.set(key, mutex);
+    return mutex.runWithPermit(action);
+  }
+}

@@ -28,7 +28,7 @@ interface CallOptions {
  * The client of one user on one device. Reads and writes are local and work offline. The network is
  * used only by the methods that take a `signal`, and between `startFollowing` and `stopFollowing`.
  *
- * At most one session runs at a time: `sync` suspends following until it ends.
+ * At most one session runs at a time: during a `sync`, its session polls and pushes for following.
  */
 export class SyncClient {
   private readonly listeners = new Listeners();
@@ -155,7 +155,7 @@ export class SyncClient {
       checkNotWiped();
       return { key: await state.enqueue(validEdit), hasOwner: state.device.owner !== undefined };
     });
-    this.followingSession?.notifyWrite();
+    (this.followingSession ?? this.syncSession)?.notifyWrite();
     if (!hasOwner) {
       await this.context.tokens.refreshIdentity();
     }
@@ -321,6 +321,11 @@ export class SyncClient {
     if (!this.shouldFollow || this.syncSession) {
       this.followingSession = undefined;
       await session?.stop();
+      if (this.shouldFollow) {
+        this.syncSession?.startBackgroundTasks();
+      } else {
+        await this.syncSession?.stopBackgroundTasks();
+      }
     } else if (!session) {
       this.followingSession = new SyncSession(this.context, true);
       this.followingSession.start();

@@ -1,7 +1,7 @@
 // The client's choice of nodes, connections and sizes, against scripted responses.
 import assert from 'node:assert/strict';
 import { it } from 'node:test';
-import { setImmediate, setTimeout as sleep } from 'node:timers/promises';
+import { setTimeout as sleep } from 'node:timers/promises';
 import { ApiError, NetworkError } from '@epochsync/client';
 import { PullScheduler } from '../dist/sync/pull-scheduler.js';
 import { Route } from '../dist/sync/route.js';
@@ -12,6 +12,7 @@ import { createPageResponse, encodePage } from './support/responses.js';
 import {
   blockForever,
   createOpenStream,
+  createStatusHandler,
   DEFAULT_HANDLERS,
   FIRST_PAGE,
   openClient,
@@ -25,6 +26,12 @@ function createTeamList(teamCount) {
   return Response.json({
     teams: Array.from({ length: teamCount }, (_, index) => ({ team: `t${index}` })),
   });
+}
+
+/** Returns `response` as React Native's `fetch` does. */
+function removeStream(response) {
+  const { ok, status, headers } = response;
+  return { ok, status, headers, arrayBuffer: () => response.arrayBuffer() };
 }
 
 it('follows one 421 at once, and otherwise backs off with jitter after Retry-After', () => {
@@ -147,12 +154,6 @@ it('opens a stream at the leader, and cancels it when it is silent', async (cont
 });
 
 it('gives a slow page more time if fetch does not stream', async (context) => {
-  const removeStream = (response) => ({
-    ok: response.ok,
-    status: response.status,
-    headers: response.headers,
-    arrayBuffer: () => response.arrayBuffer(),
-  });
   const handlers = {
     teams: () => removeStream(DEFAULT_HANDLERS.teams()),
     pull: () => sleep(300).then(() => removeStream(DEFAULT_HANDLERS.pull())),
@@ -194,37 +195,99 @@ it('gives more time to only one of the pulls that share connections', async () =
   ]);
 });
 
-// Expected to fail: see the known issues in the README.
-it("does not yet probe a team while other teams' slow probes are pending", async () => {
-  const listProbedTeams = async (slowTeamCount) => {
-    const probedTeams = [];
-    const context = {
-      config: { pollIntervalMillis: 1 },
-      hasStreamingFetch: false,
-      getTeamState: () => ({ pull: { downloadMillis: 0 } }),
-    };
-    const scheduler = new PullScheduler(
-      context,
-      { isRunning: () => false, startTask: (name, team, runAttempt) => runAttempt({}) },
-      true,
-    );
-    scheduler.sendPull = (_, { team }) => {
-      probedTeams.push(team);
-      return blockForever();
-    };
-    for (let index = 0; index < slowTeamCount; index++) {
-      scheduler.startPull(`slow-${index}`);
-    }
-    scheduler.startPull('team-with-removal');
-    // The scheduler starts probes in microtasks, which all run before this resolves.
-    await setImmediate();
-    return probedTeams;
+/** Returns a client that has synced 7 teams, of which only the last has `PATIENT`. Then the other teams' pulls stall. */
+async function openWithSlowTeams(context, convertResponse) {
+  const server = { hasSynced: false, slowPullCount: 0, hasRemoval: false };
+  const createRemoval = () =>
+    createPageResponse(encodePage({ cursor: 'removed', removedPatients: [PATIENT] }));
+  const isLastTeam = (url) => url.includes('/t6/');
+  const handlers = {
+    teams: () => convertResponse(createTeamList(7)),
+    pull: (_, url) => {
+      if (server.hasSynced && !isLastTeam(url)) {
+        server.slowPullCount++;
+        return blockForever();
+      }
+      if (!server.hasSynced && isLastTeam(url)) {
+        return convertResponse(DEFAULT_HANDLERS.pull());
+      }
+      return convertResponse(
+        server.hasRemoval ? createRemoval() : createPageResponse(encodePage({ cursor: 'next' })),
+      );
+    },
+    tokenless: ({ body }, url) =>
+      convertResponse(
+        server.hasRemoval && isLastTeam(url) && JSON.parse(body).cursor !== 'removed'
+          ? createRemoval()
+          : DEFAULT_HANDLERS.tokenless(),
+      ),
   };
+  const client = await openClient(context, handlers, {
+    pollIntervalMillis: 1,
+    requestTimeoutMillis: 3_600_000,
+  });
+  await client.sync();
+  assert.ok(await client.getPatient(PATIENT));
+  server.hasSynced = true;
+  return { client, server };
+}
 
-  assert.deepEqual(await listProbedTeams(1), ['slow-0', 'team-with-removal']);
-  const probedTeams = await listProbedTeams(6);
-  assert.throws(() => assert.ok(probedTeams.includes('team-with-removal')), assert.AssertionError);
-  assert.deepEqual(probedTeams, ['slow-0', 'slow-1']);
+for (const [description, convertResponse, slowPullCount] of [
+  ['streams', (response) => response, 5],
+  ['does not stream', removeStream, 2],
+]) {
+  it(`gets a removal while slow teams have all connections, if fetch ${description}`, async (context) => {
+    const { client, server } = await openWithSlowTeams(context, convertResponse);
+    const errors = [];
+    client.addListener('error', (error) => errors.push(error));
+    client.startFollowing();
+    await waitUntil(() => assert.equal(server.slowPullCount, slowPullCount));
+
+    server.hasRemoval = true;
+
+    await waitUntil(async () => assert.equal(await client.getPatient(PATIENT), undefined));
+    assert.deepEqual([server.slowPullCount, errors], [slowPullCount, []]);
+  });
+}
+
+it("gets removals and pushes for a follower while its sync waits for another team's backlog", async (context) => {
+  let endBacklog;
+  const backlog = new Promise((resolve) => (endBacklog = resolve));
+  let removedPatients = [];
+  const pull = async ({ body }, url) => {
+    if (url.includes('/t1/')) {
+      await backlog;
+    } else if (!JSON.parse(body).cursor) {
+      return DEFAULT_HANDLERS.pull();
+    }
+    return createPageResponse(encodePage({ cursor: 'next', removedPatients }));
+  };
+  const push = ({ body }) =>
+    Response.json({
+      results: JSON.parse(body).mutations.map(({ key }) => ({
+        key,
+        status: 'held',
+        reason: 'conflict',
+      })),
+    });
+  const status = createStatusHandler({ status: 'held', reason: 'conflict' });
+  const client = await openClient(
+    context,
+    { teams: () => createTeamList(2), pull, push, status },
+    { pollIntervalMillis: 1, requestTimeoutMillis: 3_600_000 },
+  );
+  const sync = client.sync();
+  await waitUntil(async () => assert.ok(await client.getPatient(PATIENT)));
+  client.startFollowing();
+
+  await client.write(createEdit(PATIENT, 'visit', { note: 'text' }));
+  await waitUntil(async () => assert.equal((await client.listHeldWrites(PATIENT)).length, 1));
+  removedPatients = [PATIENT];
+  await waitUntil(async () => assert.equal(await client.getPatient(PATIENT), undefined));
+
+  removedPatients = [];
+  endBacklog();
+  await sync;
 });
 
 it('follows 50 teams on 5 connections, of which 3 are streams', async (context) => {

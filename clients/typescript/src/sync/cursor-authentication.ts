@@ -9,8 +9,16 @@ import { PageWriter } from './page-writer.js';
 
 const REMOVAL_PAGE_BYTES = 16 << 10;
 
-/** Pulls and applies the removals of `team` without a token, until there are no more. */
-export async function pullRemovals(attempt: Attempt, team: string): Promise<void> {
+/**
+ * Pulls and applies the removals of `team` without a token, until there are no more.
+ *
+ * @param mayHaveToken whether other requests can still replay the writes of a revoked device
+ */
+export async function pullRemovals(
+  attempt: Attempt,
+  team: string,
+  mayHaveToken = false,
+): Promise<void> {
   for (let previousCursor; ;) {
     const { cursor, requestMillis, user, device } = await attempt.database.read((state) => ({
       cursor: state.replica.getCursor(team),
@@ -25,6 +33,7 @@ export async function pullRemovals(attempt: Attempt, team: string): Promise<void
     const writer = new PageWriter(attempt, team, cursor, requestMillis, []);
     for await (const results of writer.storeBatches(pullAfter(cursor), pullAfter)) {
       if (
+        !mayHaveToken &&
         results.some(({ outcome }) =>
           outcome.notices.some(({ reason }) => reason === 'device_revoked'),
         )

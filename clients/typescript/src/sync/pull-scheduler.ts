@@ -1,14 +1,16 @@
+import { ApiError } from '../errors.js';
 import { hasAllRemovals } from '../protocol/events.js';
-import { Semaphore } from '../semaphore.js';
+import { KeyedMutex, Semaphore } from '../semaphore.js';
 import { hasWebLocks, tryAcquireLock } from '../store/browser-resources.js';
 import type { ReleaseLock } from '../store/browser-resources.js';
 import type { Attempt } from './attempt.js';
+import { pullRemovals } from './cursor-authentication.js';
 import { pullTeam } from './puller.js';
 import type { PullOutcome, PullRequest } from './puller.js';
 import type { SyncContext } from './sync-context.js';
 import type { TaskRunner } from './task-runner.js';
 
-// A browser opens 6 connections to one origin. Streams and polls leave one of them for pushes.
+// A browser opens 6 connections to one origin. Streams and polls leave one of them for pushes and removals.
 const MAX_STREAM_COUNT = 3;
 const MAX_PULL_COUNT = 5;
 /** The streams that the clients in all tabs together keep open at one node. */
@@ -25,14 +27,18 @@ const MAX_SCALED_POLL_INTERVAL_MILLIS = 30_000;
  * Divides a fixed number of connections among any number of teams.
  *
  * The first teams get a connection each. The others take turns: a probe gets a team's removals with
- * little data, and a backlog that remains is pulled in time slices. Backlogs never take the last
- * connection, so no team's removals wait for another team's data.
+ * little data, and a backlog that remains is pulled in time slices. Even a probe can get a large change,
+ * so a team that waits for its turn pulls its removals without a token, which returns no data.
  */
 export class PullScheduler {
   private readonly teams = new Set<string>();
   private streamCount = 0;
   private readonly sharedConnections: Semaphore;
   private readonly backlogConnections: Semaphore;
+  private readonly removalConnection = new Semaphore(1);
+  /** The teams that wait for one of `sharedConnections`. */
+  private readonly waitingTeams = new Set<string>();
+  private readonly teamMutex = new KeyedMutex();
 
   constructor(
     private readonly context: SyncContext,
@@ -44,17 +50,24 @@ export class PullScheduler {
     this.backlogConnections = new Semaphore(sharedCount - 1);
   }
 
-  /** Pulls `team` until it is removed or, unless the session is following, until it is current. */
-  startPull(team: string): void {
+  /**
+   * Pulls `team` until it is removed or, unless the session is following, until it is current.
+   *
+   * @param runner runs the pull, unless it or the session's runner has one for `team`
+   */
+  startPull(team: string, runner = this.runner): void {
     const name = `pull/${team}`;
-    if (this.runner.isRunning(name)) {
+    if (this.runner.isRunning(name) || runner.isRunning(name)) {
       return;
     }
     this.teams.add(team);
-    this.runner.startTask(name, team, async (attempt) => {
-      const outcome =
-        (await this.pullOnDedicatedConnection(attempt, team)) ??
-        (await this.pullInTurn(attempt, team));
+    runner.startTask(name, team, async (attempt) => {
+      const outcome = await this.teamMutex.runExclusive(
+        team,
+        async () =>
+          (await this.pullOnDedicatedConnection(attempt, team)) ??
+          (await this.pullInTurn(attempt, team, runner)),
+      );
       if (outcome === 'removed' || (outcome === 'current' && !this.isFollowing)) {
         this.teams.delete(team);
         return 'finished';
@@ -106,9 +119,13 @@ export class PullScheduler {
     return releaseLock;
   }
 
-  private async pullInTurn(attempt: Attempt, team: string): Promise<PullOutcome> {
+  private async pullInTurn(
+    attempt: Attempt,
+    team: string,
+    runner: TaskRunner,
+  ): Promise<PullOutcome> {
     const sendProbe = (): Promise<PullOutcome> =>
-      this.sharedConnections.runWithPermit(() =>
+      this.runOnSharedConnection(team, runner, () =>
         this.sendPull(attempt, {
           team,
           maxBytes: PROBE_PAGE_BYTES,
@@ -127,7 +144,7 @@ export class PullScheduler {
       return hasSlowPage ? sendProbe() : outcome;
     }
     try {
-      return await this.sharedConnections.runWithPermit(() => {
+      return await this.runOnSharedConnection(team, runner, () => {
         const endMillis = performance.now() + BACKLOG_TIME_SLICE_MILLIS;
         return this.sendPull(attempt, {
           team,
@@ -139,14 +156,53 @@ export class PullScheduler {
     }
   }
 
+  private runOnSharedConnection(
+    team: string,
+    runner: TaskRunner,
+    action: () => Promise<PullOutcome>,
+  ): Promise<PullOutcome> {
+    this.waitingTeams.add(team);
+    const timer = setInterval(
+      () => this.startRemovalPull(team, runner),
+      this.getPollIntervalMillis(),
+    );
+    return this.sharedConnections.runWithPermit(() => {
+      clearInterval(timer);
+      this.waitingTeams.delete(team);
+      return action();
+    });
+  }
+
+  /** It follows a redirect, and ignores other failures, because the team's own pull is still to come. */
+  private startRemovalPull(team: string, runner: TaskRunner): void {
+    const name = `removals/${team}`;
+    if (runner.isRunning(name)) {
+      return;
+    }
+    runner.startTask(name, team, async (attempt) => {
+      try {
+        await this.removalConnection.runWithPermit(async () => {
+          if (this.waitingTeams.has(team)) {
+            await pullRemovals(attempt, team, true);
+          }
+        });
+      } catch (error) {
+        if (error instanceof ApiError && error.status === 421) {
+          throw error;
+        }
+      }
+      return 'finished';
+    });
+  }
+
   private sendPull(attempt: Attempt, request: PullRequest): Promise<PullOutcome> {
     return pullTeam(attempt, request, this.context.getTeamState(request.team).pull);
   }
 
-  private getPollIntervalMillis(): number {
+  getPollIntervalMillis(teamCount = this.teams.size): number {
     return Math.max(
       this.context.config.pollIntervalMillis,
-      Math.min(this.teams.size * POLL_MILLIS_PER_TEAM, MAX_SCALED_POLL_INTERVAL_MILLIS),
+      Math.min(teamCount * POLL_MILLIS_PER_TEAM, MAX_SCALED_POLL_INTERVAL_MILLIS),
     );
   }
 }

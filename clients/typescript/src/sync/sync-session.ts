@@ -1,6 +1,6 @@
 import { canDependOnToken } from '../errors.js';
 import { isRemoval } from '../protocol/events.js';
-import { Semaphore } from '../semaphore.js';
+import { KeyedMutex, Semaphore } from '../semaphore.js';
 import type { AttemptOutcome } from './attempt.js';
 import { proveOwner } from './cursor-authentication.js';
 import { PullScheduler } from './pull-scheduler.js';
@@ -20,6 +20,11 @@ export class SyncSession {
   private readonly runner: TaskRunner;
   private readonly pulls: PullScheduler;
   private readonly pushConnections = new Semaphore(MAX_PUSH_COUNT);
+  private readonly pushGroupMutex = new KeyedMutex();
+  /** Polls and pushes for a following client during a `sync`, which does not wait for its tasks. */
+  private backgroundRunner: TaskRunner | undefined;
+  private backgroundStop: Promise<unknown> | undefined;
+  private isStopped = false;
   private readonly listenerRemovers: (() => void)[];
   /** Whether a write or a removal may have made the pulls so far insufficient. */
   private needsFinalPull = false;
@@ -39,7 +44,7 @@ export class SyncSession {
           this.startStatusCheck();
         }
       }),
-      context.listeners.add('requeue', () => this.notifyWrite()),
+      context.listeners.add('requeue', () => this.schedulePushes(this.runner)),
       context.listeners.add('uncheckedWrite', () => this.startStatusCheck()),
       context.listeners.add('outdatedCopy', () => (this.needsFinalPull = true)),
     ];
@@ -69,7 +74,7 @@ export class SyncSession {
         // The list names the leaders, but removals get through without it, even after a 401.
         // Pulls do not wait for pushes, so that a short connection delivers the removals.
         await this.startPulls();
-        await this.startPushes();
+        await this.startPushes(this.runner);
         this.startStatusCheck();
       }
       if (!this.isFollowing) {
@@ -80,18 +85,54 @@ export class SyncSession {
     });
   }
 
-  /** Makes the session push what was just queued. */
+  /** Makes the session push what was just queued, if the client is following. */
   notifyWrite(): void {
-    this.runner.startTask('schedule', undefined, async () => {
-      await this.startPushes();
-      return 'finished';
+    const runner = this.isFollowing ? this.runner : this.backgroundRunner;
+    if (runner) {
+      this.schedulePushes(runner);
+    }
+  }
+
+  /** Makes a `sync` poll the teams that it is not pulling, and push each new write. */
+  startBackgroundTasks(): void {
+    if (this.backgroundRunner || this.isStopped) {
+      return;
+    }
+    const runner = (this.backgroundRunner = new TaskRunner(this.context, true));
+    let teams: string[] = [];
+    runner.startTask('poll', undefined, async ({ database }) => {
+      await runner.sleep(this.pulls.getPollIntervalMillis(teams.length));
+      if (!(await database.read((state) => state.isOwnerUnproven()))) {
+        teams = await database.read(({ replica }) => [...replica.teams.keys()]);
+        teams.forEach((team) => this.pulls.startPull(team, runner));
+        await this.startPushes(runner, true);
+      }
+      return 'incomplete';
     });
   }
 
+  /** Resolves when the tasks of `startBackgroundTasks` have ended. */
+  async stopBackgroundTasks(): Promise<void> {
+    const runner = this.backgroundRunner;
+    this.backgroundRunner = undefined;
+    if (runner) {
+      this.backgroundStop = Promise.all([this.backgroundStop, runner.stop()]);
+    }
+    await this.backgroundStop;
+  }
+
   /** Aborts all requests and delays, and resolves when every task has ended. */
-  stop(reason?: unknown): Promise<void> {
+  async stop(reason?: unknown): Promise<void> {
+    this.isStopped = true;
     this.listenerRemovers.forEach((removeListener) => removeListener());
-    return this.runner.stop(reason);
+    await Promise.all([this.runner.stop(reason), this.stopBackgroundTasks()]);
+  }
+
+  private schedulePushes(runner: TaskRunner): void {
+    runner.startTask('schedule', undefined, async () => {
+      await this.startPushes(runner);
+      return 'finished';
+    });
   }
 
   /** Returns whether the session must wait for a cursor to prove the owner, and then start again. */
@@ -124,31 +165,33 @@ export class SyncSession {
   }
 
   /** @param skipsRunningTasks whether a task that waits for a quota keeps its delay */
-  private async startPushes(skipsRunningTasks = false): Promise<void> {
+  private async startPushes(runner: TaskRunner, skipsRunningTasks = false): Promise<void> {
     for (const group of await this.context.database.read(({ queue }) => listPushGroups(queue))) {
       const { team, isLarge } = group;
       const name = `push/${isLarge ? 'large' : 'small'}/${team ?? ''}`;
-      if (skipsRunningTasks && this.runner.isRunning(name)) {
+      if (skipsRunningTasks && runner.isRunning(name)) {
         continue;
       }
       const { push, largePush } = this.context.getTeamState(team);
-      this.needsFinalPull = true;
-      this.runner.startTask(name, team, async (attempt) => {
+      this.needsFinalPull ||= runner === this.runner;
+      runner.startTask(name, team, async (attempt) => {
         let outcome: AttemptOutcome | undefined;
         try {
-          outcome = await this.pushConnections.runWithPermit(() =>
-            pushMutations(
-              attempt,
-              group,
-              isLarge ? largePush : push,
-              this.context.config.conflictRules,
+          outcome = await this.pushGroupMutex.runExclusive(name, () =>
+            this.pushConnections.runWithPermit(() =>
+              pushMutations(
+                attempt,
+                group,
+                isLarge ? largePush : push,
+                this.context.config.conflictRules,
+              ),
             ),
           );
           return outcome;
         } finally {
           // Any result can move a patient's remaining mutations to a group that has no task. An
           // attempt can throw after it has stored results.
-          await this.startPushes(outcome === undefined);
+          await this.startPushes(runner, outcome === undefined);
         }
       });
     }
