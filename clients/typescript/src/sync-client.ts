@@ -104,6 +104,7 @@ export class SyncClient {
       try {
         await this.updateFollowingSession();
         await session.syncOnce();
+        await this.database.completeErasure();
         this.database.recordSyncSuccess();
       } finally {
         signal?.removeEventListener('abort', abortSession);
@@ -213,10 +214,13 @@ export class SyncClient {
 
   /** Withdraws the held write `key`, and only then queues `edit`, whose key it returns. */
   async replaceWrite(key: string, edit: Edit, options: CallOptions = {}): Promise<string> {
-    const { patient } = validateEdit(edit);
+    const validEdit = validateEdit(edit);
     const checkNotWiped = this.createWipeCheck();
-    await this.runAsOwner('read', checkNotWiped);
-    await this.sendWithdrawal(patient, key, options);
+    await this.runAsOwner('read', (state) => {
+      checkNotWiped();
+      return state.checkEdit(validEdit);
+    });
+    await this.sendWithdrawal(validEdit.patient, key, options);
     const newKey = await this.queueEdit(edit, checkNotWiped);
     // After an exception, the caller would save `edit` a second time.
     await this.dismissWrite(key).catch((error: unknown) => this.listeners.emit('error', error));

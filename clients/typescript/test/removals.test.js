@@ -72,6 +72,54 @@ it('erases the writes of a removed patient only when it is lost, and then confir
   assert.deepEqual([cursor, isErasurePending], ['removed', false]);
 });
 
+it('erases in the same sync a write that is held after its removal and status call', async (context) => {
+  const { client, handlers, listStoredRecords } = await openClientWithWrites(context);
+  await client.write(createEdit(PATIENT, 'late', { note: 'text' }));
+  let endPush;
+  const pushEnd = new Promise((resolve) => (endPush = resolve));
+  handlers.pull = createRemovalResponse;
+  handlers.push = (request) => pushEnd.then(() => createPushHandler(HELD)(request));
+  const sync = client.sync();
+  await waitUntil(async () => assert.deepEqual(await listStoredRecords(), ['late']));
+
+  endPush();
+  await sync;
+
+  assert.deepEqual(await listStoredRecords(), []);
+});
+
+it('withdraws nothing for a replacement that is too large', async (context) => {
+  const withdraw = context.mock.fn(() => Response.json({ results: [] }));
+  const client = await openClient(context, { withdraw });
+  await client.sync();
+  const edit = createEdit(PATIENT, 'visit', {
+    photo: 'x'.repeat(600_000),
+    scan: 'y'.repeat(600_000),
+  });
+
+  await assert.rejects(client.replaceWrite('held-key', edit), RangeError);
+
+  assert.equal(withdraw.mock.callCount(), 0);
+});
+
+it('fails a sync while removed text stays in the files', async (context) => {
+  const store = await openSqliteStore(':memory:');
+  const handlers = {};
+  const client = await openClient(context, handlers, { store });
+  await client.sync();
+  handlers.pull = createRemovalResponse;
+  const { mock } = context.mock.method(store, 'finishErasure', () => {
+    throw new Error('the disk has no space');
+  });
+
+  await assert.rejects(client.sync(), { name: 'StoreError', message: /no space/ });
+
+  assert.equal(await client.getPatient(PATIENT), undefined);
+  mock.restore();
+  await client.sync();
+  assert.equal(store.isErasureComplete(), true);
+});
+
 it('keeps a held write of a removed patient after a status call has accepted the token again', async (context) => {
   const { client, handlers, listStoredRecords } = await openClientWithWrites(context);
   const status = context.mock.fn(createStatusHandler(HELD, [PATIENT]));

@@ -105,6 +105,11 @@ export class LocalDatabase {
     );
   }
 
+  /** Throws `StoreError` if removed text stays in the files, for example on a full disk. */
+  completeErasure(): Promise<void> {
+    return this.read(() => this.store.completeErasure());
+  }
+
   /**
    * Runs `action` and commits its changes. It runs twice if the store had to be reopened.
    *

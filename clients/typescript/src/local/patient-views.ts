@@ -91,10 +91,22 @@ export class PatientViews {
 
   /** Queues `edit` under a new key, which it returns. */
   async enqueue(
-    { form: givenForm, ...edit }: ValidEdit,
+    edit: ValidEdit,
     visibleTeams: readonly TeamReplica[],
     nowMillis: number,
   ): Promise<string> {
+    const { mutation, shown } = await this.createMutation(edit, visibleTeams, nowMillis);
+    this.device.recordSave(mutation);
+    shown.add((this.uncommittedMutation = this.writes.enqueue(mutation)));
+    return mutation.key;
+  }
+
+  /** Changes nothing, and throws if the mutation would be too large. */
+  async createMutation(
+    { form: givenForm, ...edit }: ValidEdit,
+    visibleTeams: readonly TeamReplica[],
+    nowMillis: number,
+  ): Promise<{ mutation: QueuedMutation; shown: ShownWrites }> {
     const { patient, operations } = edit;
     const visible = this.replica.findNewestCopy(patient, visibleTeams);
     const newest = visible ?? this.replica.findNewestCopy(patient);
@@ -138,9 +150,7 @@ export class PatientViews {
       isBaseFinal: givenForm ? this.saves.precedesReplay(givenForm) : !source,
     };
     checkMutationSize(mutation, this.saves.rules);
-    this.device.recordSave(mutation);
-    shown.add((this.uncommittedMutation = this.writes.enqueue(mutation)));
-    return mutation.key;
+    return { mutation, shown };
   }
 
   /** Call it after each transaction, with the patients that the transaction has changed. */

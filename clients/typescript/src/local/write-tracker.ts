@@ -175,6 +175,13 @@ export class WriteTracker {
       this.reconcileMutation(this.resolveMutation(answered, result), false, result);
       return true;
     });
+    // The repeat of a push can be answered after its patient's removal and status call.
+    this.needsStatusCheck ||= resolved.some(({ mutation: { key, patient } }) => {
+      const mutation = this.queue.getWithRetained(key);
+      return (
+        mutation && this.awaitsLossConfirmation(mutation) && this.replica.isPatientLost(patient)
+      );
+    });
     this.recordAcknowledgements(resolved);
     this.replayer.replayPatients(collectPatients(answers.filter(isDependencyLost)));
   }

@@ -38,6 +38,13 @@ export class GuardedStore implements Store {
     return this.store.isErasureComplete?.() ?? false;
   }
 
+  async completeErasure(): Promise<void> {
+    const completeErasure = this.store.completeErasure?.bind(this.store);
+    if (completeErasure && !this.isErasureComplete()) {
+      await this.runCall('completeErasure', 0, completeErasure);
+    }
+  }
+
   isSuspended(): boolean {
     return this.store.isSuspended?.() ?? false;
   }

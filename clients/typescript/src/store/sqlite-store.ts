@@ -96,6 +96,15 @@ class SqliteStore implements Store {
     return this.isErased;
   }
 
+  completeErasure(): Promise<void> {
+    return runAsPromise(() => {
+      const error = this.runMaintenance();
+      if (!this.isErased) {
+        throw error;
+      }
+    });
+  }
+
   close(): Promise<void> {
     return runAsPromise(() => {
       this.markers.splice(0).forEach((marker) => marker.close());
@@ -207,17 +216,19 @@ class SqliteStore implements Store {
     }
   }
 
-  /** Its failure fails no call, because all commits are on disk and a later one repeats it. */
-  private runMaintenance(): void {
+  /** Returns its error, which fails no commit, because all are on disk and a later one repeats it. */
+  private runMaintenance(): unknown {
     try {
       if (!this.isErased) {
         this.finishPendingDeletes();
         this.finishErasure();
       }
       this.disk?.restoreReserve();
-    } catch {
+      return undefined;
+    } catch (error) {
       this.nextMaintenanceMillis = performance.now() + MAINTENANCE_RETRY_MILLIS;
       this.truncateLog();
+      return error;
     }
   }
 

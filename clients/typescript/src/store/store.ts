@@ -72,6 +72,9 @@ export interface Store {
    */
   isErasureComplete?(): boolean;
 
+  /** Finishes a pending erasure now, or rejects, which fails the `sync` that has called it. */
+  completeErasure?(): Promise<void>;
+
   /** Without it, a wall clock that is set back can hide time asleep or closed from the offline duration. */
   readBootTime?(): BootTime;
 

@@ -168,7 +168,8 @@ final class PatientReader {
   LocalWrite excludePurgedData(LocalWrite write) {
     String patient = write.mutation().patient();
     if (context.store.isPatientPurged(patient)
-        || context.unsavedRemovals.isPatientPurged(patient)) {
+        || context.unsavedRemovals.isPatientPurged(patient)
+        || context.unsavedRemovals.isWritePurged(write, UnsavedRemovals.ALL_RECORDS)) {
       return write.purgeAllOperations();
     }
     Set<String> purgedRecords = context.store.getPurgedRecords(patient);
@@ -178,7 +179,8 @@ final class PatientReader {
     return write.excludePurgedRecords(
         record ->
             purgedRecords.contains(record)
-                || context.unsavedRemovals.isRecordPurged(patient, record));
+                || context.unsavedRemovals.isRecordPurged(patient, record)
+                || context.unsavedRemovals.isWritePurged(write, record));
   }
 
   /** Returns whether the patient of {@code write} has no copy, and no resync can bring it back. */

@@ -77,6 +77,8 @@ abstract class RequestLoop {
   /** Until this time, the loop stays on the replica to which a failure has moved it. */
   private long failoverEndMillis = Long.MIN_VALUE;
 
+  private long pauseEndMillis = Long.MIN_VALUE;
+
   RequestLoop(SyncContext context, Observer observer, List<String> baseUrls) {
     this.context = context;
     this.observer = observer;
@@ -231,6 +233,7 @@ abstract class RequestLoop {
   /** Ends the open request, if any, and sends no other for {@code delayMillis}. */
   final void pause(long delayMillis) {
     cancel();
+    pauseEndMillis = context.getMonotonicMillis() + delayMillis;
     timer =
         context.startTimer(
             delayMillis,
@@ -238,6 +241,14 @@ abstract class RequestLoop {
               timer = null;
               observer.advance();
             });
+  }
+
+  /** Ends a delay that a {@code Retry-After} has made longer than any backoff. */
+  final void endLongPause() {
+    long maxEndMillis = context.getMonotonicMillis() + context.config.backoff().maxDelayMillis();
+    if (exchange == null && pauseEndMillis > maxEndMillis) {
+      cancel();
+    }
   }
 
   private String selectBaseUrl() {

@@ -33,7 +33,8 @@ record RetainedWrites(SyncContext context, PatientReader patientReader) {
   /** Erases the purged data from the patient's writes. */
   void reconcilePatient(String patient) {
     if (context.store.isPatientPurged(patient)
-        || !context.store.getPurgedRecords(patient).isEmpty()) {
+        || !context.store.getPurgedRecords(patient).isEmpty()
+        || !context.unsavedRemovals.isEmpty()) {
       context
           .store
           .getWrites()

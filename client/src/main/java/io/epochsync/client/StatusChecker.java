@@ -1,6 +1,7 @@
 package io.epochsync.client;
 
 import io.epochsync.client.store.LocalWrite;
+import io.epochsync.client.store.StorageException;
 import io.epochsync.client.wire.Problem;
 import io.epochsync.client.wire.RequestEncoder;
 import io.epochsync.client.wire.ResponseDecoder;
@@ -75,7 +76,15 @@ final class StatusChecker extends BatchLoop {
   @Override
   void handleResults(String baseUrl, byte[] body) {
     List<WriteStatus> statuses = ResponseDecoder.decodeStatuses(body, batch.size());
-    writeQueue.storeStatuses(batch, statuses, ResponseDecoder.decodeAccessiblePatients(body));
+    try {
+      writeQueue.storeStatuses(batch, statuses, ResponseDecoder.decodeAccessiblePatients(body));
+    } catch (StorageException e) {
+      for (int index = 0; index < batch.size(); index++) {
+        WriteStatus status = statuses.get(index);
+        writeQueue.hideReportedPurges(batch.get(index), status.result(), status.purgedRecords());
+      }
+      throw e;
+    }
     int retryCount = 0;
     for (int index = 0; index < batch.size(); index++) {
       long sequence = batch.get(index).sequence();

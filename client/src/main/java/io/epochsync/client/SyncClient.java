@@ -178,7 +178,12 @@ public final class SyncClient implements AutoCloseable {
    * result.
    */
   public CompletableFuture<String> replaceWrite(String key, Edit edit, Duration timeout) {
-    SyncEngine startEngine = callLocked(() -> engine);
+    SyncEngine startEngine =
+        callAsOwner(
+            () -> {
+              writeQueue.validateEdit(edit);
+              return engine;
+            });
     return sendWithdrawal(edit.patient(), key, timeout)
         .thenApply(unused -> callLocked(() -> queueReplacement(startEngine, key, edit)));
   }

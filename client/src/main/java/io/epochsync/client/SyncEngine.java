@@ -18,6 +18,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -128,6 +129,9 @@ final class SyncEngine implements RequestLoop.Observer {
   CompletableFuture<Void> startSync(long timeoutMillis) {
     writeQueue.history.requireProbe();
     requiredDirectoryGeneration = ++context.generation;
+    Stream.of(directory, ownerProver, statusChecker).forEach(RequestLoop::endLongPause);
+    pullers.values().forEach(RequestLoop::endLongPause);
+    uploaders.values().forEach(RequestLoop::endLongPause);
     Sync sync = new Sync(writeQueue.getLastSequence(), context.generation);
     statusChecker.requestRound();
     if (!hasUploads(sync)) {

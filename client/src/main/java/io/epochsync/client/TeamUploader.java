@@ -224,6 +224,13 @@ final class TeamUploader extends BatchLoop {
     try {
       saveResults();
     } catch (StorageException e) {
+      unsavedResults.forEach(
+          (sequence, result) -> {
+            LocalWrite write = context.store.getWrites().getWrite(sequence);
+            if (write != null) {
+              writeQueue.hideReportedPurges(write, result, result.purgedRecords());
+            }
+          });
       context.reportStorageFailure(e);
     }
   }

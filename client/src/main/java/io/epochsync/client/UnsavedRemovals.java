@@ -1,6 +1,7 @@
 package io.epochsync.client;
 
 import io.epochsync.client.store.LocalStore;
+import io.epochsync.client.store.LocalWrite;
 import io.epochsync.client.store.Storage;
 import io.epochsync.client.store.StorageException;
 import io.epochsync.protocol.Event;
@@ -21,6 +22,8 @@ import java.util.function.Consumer;
  * and that process hides each team until the team's removals have arrived again.
  */
 final class UnsavedRemovals {
+  static final String ALL_RECORDS = "";
+
   private static final int MAX_REMOVALS_PER_TRANSACTION = 64;
 
   private sealed interface Removal {
@@ -32,6 +35,8 @@ final class UnsavedRemovals {
   private record PurgedPatient(String patient) implements Removal {}
 
   private record PurgedRecord(String patient, String record) implements Removal {}
+
+  private record PurgedWrite(String patient, long sequence, String record) implements Removal {}
 
   private final Storage storage;
   private final LocalStore store;
@@ -81,6 +86,18 @@ final class UnsavedRemovals {
 
   boolean isRecordPurged(String patient, String record) {
     return removals.contains(new PurgedRecord(patient, record));
+  }
+
+  boolean isWritePurged(LocalWrite write, String record) {
+    return removals.contains(new PurgedWrite(write.mutation().patient(), write.sequence(), record));
+  }
+
+  /**
+   * Adds the purge of the text that {@code write} has for {@code record}, or {@link #ALL_RECORDS}.
+   */
+  void addPurgedWrite(LocalWrite write, String record) {
+    removals.add(new PurgedWrite(write.mutation().patient(), write.sequence(), record));
+    updateMarker();
   }
 
   /** Adds the removals among the team's {@code events}. */
@@ -184,7 +201,7 @@ final class UnsavedRemovals {
       new UncheckedWrites(store).endResync(copy.team(), copy.patient()::equals);
     } else if (removal instanceof PurgedRecord purge) {
       store.purgeRecord(purge.patient(), purge.record());
-    } else {
+    } else if (removal instanceof PurgedPatient) {
       store.purgePatient(removal.patient());
     }
     patientConsumer.accept(removal.patient());

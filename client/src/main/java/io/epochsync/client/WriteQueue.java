@@ -93,6 +93,11 @@ final class WriteQueue {
     return !appliedGenerations.isEmpty();
   }
 
+  /** Throws what {@link #enqueue} would throw for an invalid {@code edit}. */
+  void validateEdit(Edit edit) {
+    mutationFactory.createMutation(edit, patientReader.getOverlay(edit.patient()));
+  }
+
   /** Stores {@code edit} durably. The result is already rejected if all its records are purged. */
   LocalWrite enqueue(Edit edit) {
     Overlay overlay = patientReader.getOverlay(edit.patient());
@@ -160,6 +165,12 @@ final class WriteQueue {
           patients.forEach(this::storeDependencyVersions);
         });
     pushes.forgetWrites(results.keySet());
+    // The repeat of a push can be answered after its patient's removal and status call.
+    isStatusRequested |=
+        listUnconfirmedWrites().stream()
+            .anyMatch(
+                write ->
+                    results.containsKey(write.sequence()) && patientReader.isCopyMissing(write));
     context.notifyPatientsChanged(patients);
     if (results.keySet().stream().anyMatch(this::needsNewPull)) {
       context.generation++;
@@ -241,6 +252,16 @@ final class WriteQueue {
           }
         });
     context.notifyPatientsChanged(patients);
+  }
+
+  /** Hides the text that a response which the storage has refused reports as purged. */
+  void hideReportedPurges(
+      LocalWrite write, @Nullable MutationResult result, List<String> purgedRecords) {
+    if (isWholeWritePurged(result, purgedRecords)) {
+      context.unsavedRemovals.addPurgedWrite(write, UnsavedRemovals.ALL_RECORDS);
+    } else {
+      purgedRecords.forEach(record -> context.unsavedRemovals.addPurgedWrite(write, record));
+    }
   }
 
   /** Checks the applied writes against the changes of a page, inside the page's transaction. */
@@ -647,10 +668,15 @@ final class WriteQueue {
   }
 
   /** The reason {@code PURGED} without any record stands for the whole patient. */
+  private static boolean isWholeWritePurged(
+      @Nullable MutationResult result, List<String> purgedRecords) {
+    Reason reason = result == null ? null : result.reason();
+    return reason == Reason.WRITE_PURGED || (reason == Reason.PURGED && purgedRecords.isEmpty());
+  }
+
   private static LocalWrite excludeReportedPurges(
       LocalWrite write, @Nullable MutationResult result, List<String> purgedRecords) {
-    Reason reason = result == null ? null : result.reason();
-    return reason == Reason.WRITE_PURGED || (reason == Reason.PURGED && purgedRecords.isEmpty())
+    return isWholeWritePurged(result, purgedRecords)
         ? write.purgeAllOperations()
         : write.excludePurgedRecords(purgedRecords::contains);
   }

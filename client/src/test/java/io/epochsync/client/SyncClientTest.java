@@ -22,6 +22,8 @@ import org.junit.jupiter.api.Test;
 
 /** Tests the request loops against scripted responses, on a manual clock. */
 final class SyncClientTest extends ScriptedClientTest {
+  private static final String HELD = "{'results':[{'status':'held','reason':'conflict'}]}";
+
   @Test
   void wipeNeedsForceForRejectedWrite() {
     String key = writePulse(72);
@@ -50,6 +52,70 @@ final class SyncClientTest extends ScriptedClientTest {
 
     assertThat(replacement).isCompletedExceptionally();
     assertThat(client.listWrites()).isEmpty();
+  }
+
+  @Test
+  void oversizedReplacementWithdrawsNothing() {
+    Edit edit =
+        Edit.of(
+            "p1",
+            Operation.update(
+                "chart",
+                Edit.createTextField("photo", "x".repeat(600_000)),
+                Edit.createTextField("scan", "x".repeat(600_000))));
+    assertThatThrownBy(() -> client.replaceWrite("held-key", edit, Duration.ofMinutes(1)))
+        .hasMessageContaining("expected at most");
+    assertThat(transport.listOpen("/withdraw")).isEmpty();
+  }
+
+  @Test
+  void heldResultAfterRemovalIsCheckedInTheSameSync() {
+    writePulse(72);
+    CompletableFuture<Void> sync = startSync();
+    transport.getOpen(PULL).respond(createPage("c2", createRemoval("p1")));
+    transport.getOpen(STATUS).respond(200, HELD);
+    transport.getOpen(PUSH).respond(200, HELD);
+
+    transport.getOpen(STATUS).respond(200, HELD);
+
+    assertThat(sync).isNotDone();
+    assertThat(storage.load().writes())
+        .singleElement()
+        .matches(write -> write.mutation().operations().isEmpty());
+  }
+
+  @Test
+  void purgeOfWriteIsHiddenOnFullDiskAndStoredLater() {
+    writePulse(72);
+    startFollowing();
+    transport.getOpen(PUSH).respond(200, HELD);
+    client.recheckHeldWrites();
+    disk.maxRowChanges = 0;
+
+    transport
+        .getOpen(STATUS)
+        .respond(200, "{'results':[{'status':'rejected','reason':'write_purged'}]}");
+
+    assertThat(client.listWrites())
+        .singleElement()
+        .matches(write -> write.mutation().operations().isEmpty());
+    disk.maxRowChanges = Integer.MAX_VALUE;
+    client.close();
+    assertThat(storage.load().writes())
+        .singleElement()
+        .matches(write -> write.mutation().operations().isEmpty());
+  }
+
+  @Test
+  void syncEndsLongRetryAfterOfFollowingClient() {
+    startFollowing();
+    transport.getOpen(PULL).respond(503, "3600", new byte[0]);
+    scheduler.advance(1000);
+    assertThat(transport.listOpen(PULL)).isEmpty();
+
+    assertThat(startSync()).isNotDone();
+
+    assertThat(transport.listOpen(PULL)).hasSize(1);
   }
 
   @Test

@@ -116,6 +116,17 @@ public final class ClusterNode {
     return CompletableFuture.allOf(joinCompletion, copyDecision);
   }
 
+  /**
+   * Fails if {@code user} is suspended, and until this node has joined. A cluster that awaits a
+   * restore has no suspensions yet.
+   */
+  public CompletableFuture<Void> authorizeOperator(String user, long timeoutMillis) {
+    DataPlane dataPlane = getJoinedNode().getDataPlane();
+    return requireNonNull(stateCache).getState().isAwaitingRestore()
+        ? CompletableFuture.allOf()
+        : dataPlane.getAdminService().authorizeOperator(user, timeoutMillis);
+  }
+
   public Readiness getReadiness() {
     return readiness.getReadiness();
   }

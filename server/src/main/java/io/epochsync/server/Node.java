@@ -275,6 +275,7 @@ public final class Node implements AutoCloseable {
             clusterNode::getHeldWriteService,
             clusterNode::getExportService,
             clusterNode::getClusterService,
+            clusterNode::authorizeOperator,
             () -> getReadiness(clusterNode, authenticator),
             clusterNode::getClientUrls);
     HttpServer.Dependencies dependencies =

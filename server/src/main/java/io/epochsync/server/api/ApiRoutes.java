@@ -1,12 +1,9 @@
 package io.epochsync.server.api;
 
-import io.epochsync.cluster.api.ApiCalls;
 import io.epochsync.core.model.Lists;
-import io.epochsync.protocol.ErrorCode;
 import io.epochsync.server.http.Route;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.stream.Stream;
 
@@ -56,16 +53,7 @@ public final class ApiRoutes {
     }
     long timeoutMillis =
         route.isAdminChange() ? CLUSTER_CHANGE_CHECK_MILLIS : CLUSTER_READ_CHECK_MILLIS;
-    // A node that has not joined, or that awaits a restore, has no directory and no service.
-    return route.withUserCheck(
-        user ->
-            CompletableFuture.completedFuture(user)
-                .thenCompose(_ -> services.admin().get().authorizeOperator(user, timeoutMillis))
-                .exceptionallyCompose(
-                    failure ->
-                        ApiCalls.toApiException(failure).getCode() == ErrorCode.FORBIDDEN
-                            ? CompletableFuture.failedFuture(failure)
-                            : CompletableFuture.allOf()));
+    return route.withUserCheck(user -> services.operatorCheck().apply(user, timeoutMillis));
   }
 
   /** The controller stores the keys of cluster calls, which must work without the partitions. */

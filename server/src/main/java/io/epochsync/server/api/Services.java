@@ -9,11 +9,16 @@ import io.epochsync.cluster.api.ReportService;
 import io.epochsync.cluster.api.SyncService;
 import io.epochsync.protocol.ApiException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
 
 /**
  * What the routes call. A supplier throws {@link ApiException} while the node has not joined its
  * cluster, so it is called for each request.
+ *
+ * @param operatorCheck does what {@link AdminService#authorizeOperator} does, also while the node
+ *     refuses calls for data
  */
 public record Services(
     Supplier<SyncService> sync,
@@ -22,5 +27,6 @@ public record Services(
     Supplier<HeldWriteService> heldWrites,
     Supplier<ExportService> export,
     Supplier<ClusterService> cluster,
+    BiFunction<String, Long, CompletableFuture<Void>> operatorCheck,
     Supplier<Readiness> readiness,
     Supplier<List<String>> nodeUrls) {}
