@@ -77,7 +77,8 @@ it('erases in the same sync a write that is held after its removal and status ca
   await client.write(createEdit(PATIENT, 'late', { note: 'text' }));
   let endPush;
   const pushEnd = new Promise((resolve) => (endPush = resolve));
-  handlers.pull = createRemovalResponse;
+  handlers.pull = context.mock.fn(() => createPageResponse(encodePage({ cursor: 'removed' })));
+  handlers.pull.mock.mockImplementationOnce(createRemovalResponse);
   handlers.push = (request) => pushEnd.then(() => createPushHandler(HELD)(request));
   const sync = client.sync();
   await waitUntil(async () => assert.deepEqual(await listStoredRecords(), ['late']));
