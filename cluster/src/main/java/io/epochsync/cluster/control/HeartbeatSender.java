@@ -8,6 +8,7 @@ import io.epochsync.cluster.control.rpc.HeartbeatResponse;
 import io.epochsync.cluster.control.rpc.LeaderTable;
 import io.epochsync.cluster.control.state.LeaderPenalty;
 import io.epochsync.cluster.control.state.NodeDescriptor;
+import io.epochsync.cluster.control.state.NodeFaults;
 import io.epochsync.cluster.control.state.NodeReport;
 import io.epochsync.cluster.control.state.StateCache;
 import io.epochsync.consensus.runtime.EventLoop;
@@ -34,7 +35,8 @@ final class HeartbeatSender {
       ControllerClient controller,
       Discovery discovery,
       JoinedShards shards,
-      PressureMeter pressureMeter) {}
+      PressureMeter pressureMeter,
+      LinkMonitor links) {}
 
   private final ClusterNodeConfig config;
   private final EventLoop loop;
@@ -70,6 +72,7 @@ final class HeartbeatSender {
    * Every shard has the reported version, because the request for its reports follows the changes.
    */
   private void sendHeartbeat() {
+    node.links().probePeers();
     long durableVersion = node.cache().getDurableVersion();
     Futures.onComplete(
         loop,
@@ -88,6 +91,7 @@ final class HeartbeatSender {
                         node.pressureMeter()
                             .measurePressure(load.counter(), loop.getMonotonicMillis()),
                         penalty,
+                        new NodeFaults(load.hasDiskShortage(), node.links().listUnreachableNodes()),
                         replicas)),
         this::sendReport,
         loop::halt);

@@ -82,8 +82,8 @@ public final class JoinedNode {
                 controller,
                 context.discovery(),
                 shards,
-                new PressureMeter(
-                    context.runtime().cpuPressurePermille(), mainHost::getLogStatus)));
+                new PressureMeter(context.runtime().cpuPressurePermille(), mainHost::getLogStatus),
+                new LinkMonitor(loop, mainHost.getRpc(), cache)));
   }
 
   /**

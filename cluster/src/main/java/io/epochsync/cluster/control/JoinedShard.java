@@ -28,9 +28,12 @@ final class JoinedShard {
   private final CachedClusterView view;
   private final DataPlane dataPlane;
 
-  record ShardLoad(long counter, boolean isBulk) {
+  record ShardLoad(long counter, boolean isBulk, boolean hasDiskShortage) {
     ShardLoad combineWith(ShardLoad other) {
-      return new ShardLoad(counter + other.counter, isBulk || other.isBulk);
+      return new ShardLoad(
+          counter + other.counter,
+          isBulk || other.isBulk,
+          hasDiskShortage || other.hasDiskShortage);
     }
   }
 
@@ -98,7 +101,8 @@ final class JoinedShard {
   }
 
   ShardLoad getLoad() {
-    return new ShardLoad(replicas.sumLoadCounters(), dataPlane.hasBulkLoad());
+    return new ShardLoad(
+        replicas.sumLoadCounters(), dataPlane.hasBulkLoad(), dataPlane.hasDiskShortage());
   }
 
   /**

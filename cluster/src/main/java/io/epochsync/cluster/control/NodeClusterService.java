@@ -11,6 +11,7 @@ import io.epochsync.cluster.api.ClusterStatus;
 import io.epochsync.cluster.api.ClusterStatus.NodeMode;
 import io.epochsync.cluster.api.LossAssessment;
 import io.epochsync.cluster.control.rpc.ControllerClient;
+import io.epochsync.cluster.control.state.NodeFaults;
 import io.epochsync.cluster.control.state.Observation;
 import io.epochsync.cluster.control.state.RecentCalls;
 import io.epochsync.cluster.control.state.ReplicaReport;
@@ -215,6 +216,7 @@ record NodeClusterService(
             0,
             cache.getSupportedLevels(),
             NodeRuntime.RELEASE_VERSION,
+            NodeFaults.NONE,
             replicas);
     return new StatusBuilder(
             cache.getState(), new Observation(List.of(localNode)), host.getLostNodes())

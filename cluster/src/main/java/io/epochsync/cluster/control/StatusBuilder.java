@@ -140,6 +140,7 @@ record StatusBuilder(ClusterState state, Observation observation, List<Integer> 
               report.waitingFor(),
               leadership != null
                   && !report.hasDiskShortage()
+                  && !observation.hasCutLink(placement, member.node())
                   && (member.node() == leader
                       || leadership.successorNodes().contains(member.node()))));
     }

@@ -59,7 +59,10 @@ final class Balancer {
   private Observation observation = new Observation(List.of());
   private LeaderTable leaderTable = LeaderTable.EMPTY;
 
-  /** The topology version at which no move was due, or -1 if a node's health has changed since. */
+  /**
+   * The topology version at which no move was due, or -1 if a node's health or faults have changed
+   * since.
+   */
   private long settledTopologyVersion = -1;
 
   private long round;
@@ -127,7 +130,11 @@ final class Balancer {
     for (NodeRecord node : state.getNodes()) {
       NodeHealth oldHealth = previous.getHealth(node.getId());
       NodeHealth health = observation.getHealth(node.getId());
-      if (health != oldHealth) {
+      if (health != oldHealth
+          || !observation
+              .getNode(node.getId())
+              .faults()
+              .equals(previous.getNode(node.getId()).faults())) {
         settledTopologyVersion = -1;
       }
       boolean isFirstHeartbeat = oldHealth == NodeHealth.UNKNOWN && health == NodeHealth.UP;

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.epochsync.cluster.ControlConfig;
 import io.epochsync.cluster.api.ClusterStatus.NodeHealth;
 import io.epochsync.cluster.control.state.NodeDescriptor;
+import io.epochsync.cluster.control.state.NodeFaults;
 import io.epochsync.cluster.control.state.NodeRecord;
 import io.epochsync.cluster.control.state.NodeReport;
 import io.epochsync.cluster.control.state.Observation;
@@ -73,6 +74,7 @@ final class FailureDetector {
           silenceMillis,
           report.supportedLevels(),
           report.release(),
+          report.faults(),
           report.replicas());
     }
     NodeHealth health = NodeHealth.DOWN;
@@ -87,6 +89,7 @@ final class FailureDetector {
         silenceMillis,
         heartbeat == null ? LevelRange.UNKNOWN : heartbeat.report().supportedLevels(),
         heartbeat == null ? "" : heartbeat.report().release(),
+        NodeFaults.NONE,
         List.of());
   }
 }

@@ -129,7 +129,7 @@ public final class LoadPlanner {
             quietNodes.stream().limit(MAX_REPLICA_SWAP_PARTNERS).toList(),
             minGain,
             this::listReplicaOptions,
-            _ -> true);
+            this::hasUnblockedDestinations);
     if (swap != null) {
       plan.placements()
           .add(
@@ -145,6 +145,11 @@ public final class LoadPlanner {
 
   /** One half of a swap: moving {@code group} takes {@code load} to the other node. */
   private record Option(int group, long load, boolean isLeader) {}
+
+  private boolean hasUnblockedDestinations(Swap swap) {
+    return !observation.isBlocked(state.getPlacement(swap.busyGroup()), swap.quietNode().id())
+        && !observation.isBlocked(state.getPlacement(swap.quietGroup()), swap.busyNode().id());
+  }
 
   private @Nullable Swap findBestSwap(
       NodeLoad busyNode,

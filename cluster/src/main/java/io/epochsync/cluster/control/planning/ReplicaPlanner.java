@@ -25,7 +25,8 @@ import java.util.stream.Collectors;
  *
  * <p>Every optional move lowers the {@linkplain ReplicaDistribution#computeCost cost} of its
  * replica, so the moves end. A move counts against the limits of its destination and of the group's
- * leader, which sends the snapshot.
+ * leader, which sends the snapshot. A {@linkplain Observation#isBlocked blocked} destination is
+ * used only for an evacuation that has no other.
  */
 public final class ReplicaPlanner {
   /**
@@ -113,9 +114,22 @@ public final class ReplicaPlanner {
       changes.add(placement.cancelMove());
     } else if (observation.hasReached(placement)) {
       changes.add(placement.advanceMove());
+    } else if (joining != null && isNeedlesslyBlocked(placement, joining.node())) {
+      changes.add(placement.cancelMove());
     } else if (joining != null) {
       countMove(placement, joining.node());
     }
+  }
+
+  private boolean isNeedlesslyBlocked(Placement placement, int destination) {
+    int source = placement.replacedNode();
+    return observation.isBlocked(placement, destination)
+        && (!mustEvacuate(source)
+            || findLowestCost(placement, getOtherNodes(placement, source), false) < Long.MAX_VALUE);
+  }
+
+  private boolean mustEvacuate(int node) {
+    return isDead(node) || !state.getNode(node).isActive();
   }
 
   private boolean canFinishJoining(int node) {
@@ -129,7 +143,7 @@ public final class ReplicaPlanner {
     int source =
         placement.voters().stream()
             .map(Member::node)
-            .filter(node -> isDead(node) || !state.getNode(node).isActive())
+            .filter(this::mustEvacuate)
             .min(Comparator.comparing(observation::isUp))
             .orElse(NO_NODE);
     if (source == NO_NODE) {
@@ -138,7 +152,9 @@ public final class ReplicaPlanner {
     isSettled = false;
     if (canSend(placement)) {
       List<Integer> otherNodes = getOtherNodes(placement, source);
-      startMove(placement, source, findLowestCost(placement, otherNodes));
+      boolean allowsBlocked = findLowestCost(placement, otherNodes, false) == Long.MAX_VALUE;
+      startMove(
+          placement, source, findLowestCost(placement, otherNodes, allowsBlocked), allowsBlocked);
     }
     return true;
   }
@@ -153,7 +169,7 @@ public final class ReplicaPlanner {
     long highestGain = placement.isController() ? ReplicaDistribution.ZONE_COST / 2 : 1;
     for (Member voter : placement.voters()) {
       List<Integer> otherNodes = getOtherNodes(placement, voter.node());
-      long lowestCost = findLowestCost(placement, otherNodes);
+      long lowestCost = findLowestCost(placement, otherNodes, false);
       long gain = distribution.computeCost(voter.node(), otherNodes) - lowestCost;
       if (gain > highestGain) {
         source = voter.node();
@@ -164,7 +180,7 @@ public final class ReplicaPlanner {
     if (source != NO_NODE) {
       isSettled = false;
       if (observation.isHealthy(placement) && canSend(placement)) {
-        startMove(placement, source, destinationCost);
+        startMove(placement, source, destinationCost, false);
       }
     }
   }
@@ -173,7 +189,8 @@ public final class ReplicaPlanner {
    * Returns the cost of the best destination. Zones, and the nodes of each, are sorted by replica
    * count, so the search ends at the first zone that the group does not use.
    */
-  private long findLowestCost(Placement placement, List<Integer> otherNodes) {
+  private long findLowestCost(
+      Placement placement, List<Integer> otherNodes, boolean allowsBlocked) {
     List<Integer> hostedNodes = placement.getHostedNodes();
     long lowestCost = Long.MAX_VALUE;
     for (List<Integer> zoneNodes : destinationsByZone) {
@@ -181,7 +198,8 @@ public final class ReplicaPlanner {
         break;
       }
       for (int node : zoneNodes) {
-        if (!hostedNodes.contains(node)) {
+        if (!hostedNodes.contains(node)
+            && (allowsBlocked || !observation.isBlocked(placement, node))) {
           lowestCost = Math.min(lowestCost, distribution.computeCost(node, otherNodes));
           break;
         }
@@ -198,10 +216,12 @@ public final class ReplicaPlanner {
   }
 
   /** Starts a move to a node with {@code cost}, unless all such nodes are at their limit. */
-  private void startMove(Placement placement, int source, long cost) {
+  private void startMove(Placement placement, int source, long cost, boolean allowsBlocked) {
     List<Integer> otherNodes = getOtherNodes(placement, source);
     for (int node : availableDestinations) {
-      if (distribution.hasCost(node, otherNodes, cost) && placement.findMember(node) == null) {
+      if (distribution.hasCost(node, otherNodes, cost)
+          && placement.findMember(node) == null
+          && (allowsBlocked || !observation.isBlocked(placement, node))) {
         changes.add(placement.startMove(source, node));
         countMove(placement, node);
         if (!placement.isController()) {
@@ -224,7 +244,10 @@ public final class ReplicaPlanner {
     if (incomingCounts.merge(destination, 1, Integer::sum) >= config.maxMovesPerNode()) {
       availableDestinations.remove(destination);
     }
-    outgoingCounts.merge(observation.getLeaderNode(placement.group()), 1, Integer::sum);
+    // A move that may never finish must not keep its leader from repairing other groups.
+    if (!observation.isBlocked(placement, destination)) {
+      outgoingCounts.merge(observation.getLeaderNode(placement.group()), 1, Integer::sum);
+    }
   }
 
   private boolean isDead(int node) {

@@ -21,6 +21,7 @@ public record NodeReport(
     long durableVersion,
     NodePressure pressure,
     LeaderPenalty penalty,
+    NodeFaults faults,
     List<ReplicaReport> replicas) {
   public static NodeReport read(ByteReader reader) {
     return new NodeReport(
@@ -32,6 +33,7 @@ public record NodeReport(
         reader.readVarint(),
         NodePressure.read(reader),
         LeaderPenalty.read(reader),
+        NodeFaults.CODEC.decode(reader.readBytes()),
         reader.readList(ReplicaReport::read));
   }
 
@@ -46,6 +48,7 @@ public record NodeReport(
         .writeVarint(durableVersion);
     pressure.write(writer);
     penalty.write(writer);
+    writer.writeBytes(NodeFaults.CODEC.encode(faults));
     writer.writeList(replicas, ReplicaReport::write);
   }
 

@@ -28,6 +28,7 @@ public final class Observation {
       long silenceMillis,
       LevelRange supportedLevels,
       String release,
+      NodeFaults faults,
       List<ReplicaReport> replicas) {}
 
   private record ReplicaId(int group, int node) {}
@@ -65,6 +66,7 @@ public final class Observation {
                     input.readVarint(),
                     new LevelRange(input.readVarintAsInt(), input.readVarintAsInt()),
                     input.readString(),
+                    NodeFaults.CODEC.decode(input.readBytes()),
                     input.readList(ReplicaReport::read))));
   }
 
@@ -79,6 +81,7 @@ public final class Observation {
                 .writeVarint(node.supportedLevels().minimum())
                 .writeVarint(node.supportedLevels().maximum())
                 .writeString(node.release())
+                .writeBytes(NodeFaults.CODEC.encode(node.faults()))
                 .writeList(node.replicas(), ReplicaReport::write));
   }
 
@@ -86,7 +89,7 @@ public final class Observation {
     Node observed = nodes.get(node);
     return observed != null
         ? observed
-        : new Node(node, NodeHealth.UNKNOWN, 0, LevelRange.UNKNOWN, "", List.of());
+        : new Node(node, NodeHealth.UNKNOWN, 0, LevelRange.UNKNOWN, "", NodeFaults.NONE, List.of());
   }
 
   public NodeHealth getHealth(int node) {
@@ -95,6 +98,24 @@ public final class Observation {
 
   public boolean isUp(int node) {
     return getHealth(node) == NodeHealth.UP;
+  }
+
+  /**
+   * Returns whether {@code node} and a running voter of {@code placement} cannot reach each other.
+   * Both must report it, because one report can be from before the other node's restart.
+   */
+  public boolean hasCutLink(Placement placement, int node) {
+    List<Integer> unreachableNodes = getNode(node).faults().unreachableNodes();
+    return !unreachableNodes.isEmpty()
+        && placement.voters().stream()
+            .map(Member::node)
+            .filter(unreachableNodes::contains)
+            .anyMatch(voter -> getNode(voter).faults().unreachableNodes().contains(node));
+  }
+
+  /** Returns whether a new replica of {@code placement} on {@code node} may never catch up. */
+  public boolean isBlocked(Placement placement, int node) {
+    return getNode(node).faults().hasDiskShortage() || hasCutLink(placement, node);
   }
 
   public @Nullable ReplicaReport findReplica(int group, int node) {

@@ -1,0 +1,76 @@
+package io.epochsync.cluster.control;
+
+import io.epochsync.cluster.RpcTypes;
+import io.epochsync.cluster.api.ClusterStatus;
+import io.epochsync.cluster.control.state.StateCache;
+import io.epochsync.consensus.PeerRpc;
+import io.epochsync.consensus.RaftHost;
+import io.epochsync.consensus.runtime.EventLoop;
+import io.epochsync.consensus.runtime.Futures;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/**
+ * Probes the nodes that share a group with this one. Two followers exchange no message, so nothing
+ * else shows that they could not elect a leader. Runs on the main shard's loop.
+ */
+final class LinkMonitor {
+  private static final long PROBE_INTERVAL_MILLIS = 1_000;
+  private static final long PROBE_TIMEOUT_MILLIS = 2_000;
+  private static final int MIN_FAILURE_COUNT = 3;
+
+  private final EventLoop loop;
+  private final PeerRpc rpc;
+  private final StateCache cache;
+
+  /** The consecutive failures of each node whose last probe has failed. */
+  private final Map<Integer, Integer> failureCounts = new TreeMap<>();
+
+  private long nextProbeMillis = Long.MIN_VALUE;
+
+  LinkMonitor(EventLoop loop, PeerRpc rpc, StateCache cache) {
+    this.loop = loop;
+    this.rpc = rpc;
+    this.cache = cache;
+  }
+
+  List<Integer> listUnreachableNodes() {
+    return failureCounts.entrySet().stream()
+        .filter(entry -> entry.getValue() >= MIN_FAILURE_COUNT)
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  /**
+   * Call it periodically. A failed peer is probed until it answers, also without a shared group.
+   */
+  void probePeers() {
+    if (loop.getMonotonicMillis() < nextProbeMillis) {
+      return;
+    }
+    nextProbeMillis = loop.getMonotonicMillis() + PROBE_INTERVAL_MILLIS;
+    failureCounts
+        .keySet()
+        .removeIf(node -> cache.getState().getNode(node).mode() == ClusterStatus.NodeMode.REMOVED);
+    Set<Integer> peers = new TreeSet<>(failureCounts.keySet());
+    cache.getState().getPlacements().stream()
+        .filter(placement -> placement.findMember(cache.getLocalNode()) != null)
+        .forEach(placement -> peers.addAll(placement.getHostedNodes()));
+    peers.remove(cache.getLocalNode());
+    for (int peer : peers) {
+      Futures.onComplete(
+          loop,
+          rpc.call(
+              peer,
+              RaftHost.CONTROLLER_GROUP,
+              RpcTypes.CHECK_RUNNING,
+              new byte[0],
+              PROBE_TIMEOUT_MILLIS),
+          _ -> failureCounts.remove(peer),
+          _ -> failureCounts.merge(peer, 1, Integer::sum));
+    }
+  }
+}

@@ -1,0 +1,16 @@
+package io.epochsync.cluster.control.state;
+
+import io.epochsync.core.model.RecordCodec;
+import java.util.List;
+
+/**
+ * What keeps a running node from taking part in a group.
+ *
+ * @param hasDiskShortage see {@link io.epochsync.cluster.DataPlane#hasDiskShortage}
+ * @param unreachableNodes the peers that have not answered it for several seconds
+ */
+public record NodeFaults(boolean hasDiskShortage, List<Integer> unreachableNodes) {
+  public static final NodeFaults NONE = new NodeFaults(false, List.of());
+
+  static final RecordCodec<NodeFaults> CODEC = RecordCodec.of(NodeFaults.class);
+}

@@ -1,0 +1,97 @@
+package io.epochsync.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochsync.cluster.api.ClusterStatus;
+import io.epochsync.cluster.data.Shortage;
+import io.epochsync.simulation.cluster.ClusterShape;
+import io.epochsync.simulation.cluster.SimulatedNode;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A running node cannot take part in a group, because of its disk or of a cut link. */
+final class BlockedRepairTest {
+  private final Scenario scenario =
+      new Scenario(new ClusterShape(5, 24, 3, 1 << 20, 1L << 30, Long.MAX_VALUE, 15_000));
+  private final List<SimulatedNode> nodes = scenario.cluster.getNodes();
+
+  @Test
+  void replicasOfADeadNodeAvoidAFullDisk() {
+    scenario.scheduler.runFor(10_000);
+    int replicaCount = readStatus().nodes().get(4).replicaCount();
+    nodes.get(4).setShortage(new Shortage(Shortage.Kind.DISK, "the disk is full"));
+
+    nodes.get(0).killProcess();
+    scenario.scheduler.runFor(90_000);
+
+    assertThat(readStatus().nodes().get(0).replicaCount()).isZero();
+    assertThat(readStatus().nodes().get(4).replicaCount()).isEqualTo(replicaCount);
+  }
+
+  @Test
+  void fullNodeGetsTheReplicasThatNoOtherCanTake() {
+    for (int node = 1; node < nodes.size(); node++) {
+      nodes.get(node).setShortage(new Shortage(Shortage.Kind.DISK, "the disk is full"));
+    }
+
+    nodes.get(0).killProcess();
+    scenario.scheduler.runFor(90_000);
+
+    assertThat(readStatus().nodes().get(0).replicaCount()).isZero();
+  }
+
+  /** {@code node ok-to-stop} counts the replicas that are caught up. */
+  @Test
+  void followersThatCannotReachEachOtherAreNotCaughtUp() {
+    scenario.scheduler.runFor(10_000);
+    ClusterStatus status = readStatus();
+    List<Integer> followers =
+        status.partitions().stream()
+            .map(
+                group ->
+                    group.replicas().stream()
+                        .map(ClusterStatus.Replica::node)
+                        .filter(node -> node != group.leader())
+                        .toList())
+            .filter(pair -> !pair.contains(status.controller().leader()))
+            .findFirst()
+            .orElseThrow();
+
+    cutLink(followers.getFirst(), followers.getLast());
+    scenario.scheduler.runFor(8_000);
+
+    assertThat(readStatus().partitions())
+        .filteredOn(group -> followers.stream().allMatch(node -> hasReplica(group, node)))
+        .flatMap(ClusterStatus.Group::replicas)
+        .filteredOn(replica -> followers.contains(replica.node()))
+        .isNotEmpty()
+        .noneMatch(ClusterStatus.Replica::isCaughtUp);
+    scenario.cluster.getNetwork().unblockLinks();
+    scenario.scheduler.runFor(20_000);
+    assertThat(readStatus().partitions())
+        .flatMap(ClusterStatus.Group::replicas)
+        .allMatch(ClusterStatus.Replica::isCaughtUp);
+  }
+
+  private void cutLink(int first, int second) {
+    scenario
+        .cluster
+        .getNetwork()
+        .blockLink(nodes.get(first).getMachine(), nodes.get(second).getMachine());
+    scenario
+        .cluster
+        .getNetwork()
+        .blockLink(nodes.get(second).getMachine(), nodes.get(first).getMachine());
+  }
+
+  private ClusterStatus readStatus() {
+    ClusterStatus status =
+        scenario.awaitResult(nodes.get(1).getProcess().getClusterService().getStatus());
+    assertThat(status.isCurrent()).isTrue();
+    return status;
+  }
+
+  private static boolean hasReplica(ClusterStatus.Group group, int node) {
+    return group.replicas().stream().anyMatch(replica -> replica.node() == node);
+  }
+}
