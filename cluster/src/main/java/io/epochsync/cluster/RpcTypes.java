@@ -23,6 +23,9 @@ public final class RpcTypes {
   /** Returns whether the receiver runs on copied files that no check has accepted. */
   public static final int READ_COPY_STATUS = 28;
 
+  /** Succeeds when the receiver would detect a restore in place of its earlier files. */
+  public static final int RENEW_COPY_MARKER = 29;
+
   // Writes, access changes and the fence.
   public static final int EXECUTE_COMMAND = 32;
   public static final int RUN_ACCESS_OPERATION = 33;

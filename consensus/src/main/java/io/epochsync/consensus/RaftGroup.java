@@ -50,5 +50,11 @@ public interface RaftGroup {
    */
   long getRecoveryMillis();
 
+  /**
+   * Returns whether a restart guard has found a majority of the voters without their logs, and no
+   * leader has been established since. Committed entries can then be lost.
+   */
+  boolean hasLostMajority();
+
   ReplicaStatus getStatus();
 }

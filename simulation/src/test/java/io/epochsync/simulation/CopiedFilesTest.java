@@ -16,7 +16,7 @@ final class CopiedFilesTest {
   void emptyNodeNeitherServesNorHidesARestore() {
     Scenario scenario = createScenario(6);
     List<SimulatedNode> nodes = scenario.cluster.getNodes();
-    List<SimulatedNode> firstNodes = listTeamNodes(scenario);
+    List<SimulatedNode> firstNodes = scenario.listNodesOfNorth();
     restoreBeforePurge(scenario);
     SimulatedNode emptyNode = firstNodes.getLast();
     emptyNode.wipeDisks();
@@ -56,7 +56,7 @@ final class CopiedFilesTest {
 
     assertClosure(scenario, false);
     DirectReader reader = new DirectReader(scenario.cluster, Scenario.NURSE, "north");
-    assertThat(scenario.pullEvents(reader, listTeamNodes(scenario).getFirst()))
+    assertThat(scenario.pullEvents(reader, scenario.listNodesOfNorth().getFirst()))
         .anyMatch(event -> event.startsWith("state p1"));
   }
 
@@ -69,17 +69,6 @@ final class CopiedFilesTest {
     scenario.importPatient("p1", "north");
     scenario.scheduler.runFor(5_000);
     return scenario;
-  }
-
-  private static List<SimulatedNode> listTeamNodes(Scenario scenario) {
-    List<String> urls =
-        scenario
-            .awaitResult(scenario.cluster.listTeams(scenario.leader, Scenario.NURSE))
-            .getFirst()
-            .replicas();
-    return scenario.cluster.getNodes().stream()
-        .filter(node -> urls.contains(node.getClientUrl()))
-        .toList();
   }
 
   private static void restoreBeforePurge(Scenario scenario) {

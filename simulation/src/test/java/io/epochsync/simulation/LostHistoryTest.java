@@ -9,11 +9,16 @@ import io.epochsync.cluster.api.ClusterService;
 import io.epochsync.consensus.runtime.EventLoop.Priority;
 import io.epochsync.core.directory.Target;
 import io.epochsync.core.model.Author;
+import io.epochsync.protocol.ApiException;
+import io.epochsync.protocol.ErrorCode;
 import io.epochsync.simulation.cluster.ClusterShape;
 import io.epochsync.simulation.cluster.SimulatedNode;
 import io.epochsync.simulation.cluster.SimulatedSocket;
 import io.epochsync.simulation.workload.DirectReader;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -152,51 +157,152 @@ final class LostHistoryTest {
     assertThat(nodes).allMatch(node -> node.getProcess().isClosed() && node.isReady());
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"membership", "device"})
+  void revokeOfALostGrantIsNotAcknowledgedWhileTheTeamIsUnreachable(String revokedAccess) {
+    SplitCluster split = new SplitCluster();
+    Scenario scenario = split.scenario;
+    String user = findUserWithDirectoryOn(split.directoryNode);
+    split.loseChange(
+        split.directoryNode,
+        split.teamNode,
+        () -> scenario.administrator.setMembership("north", user, true));
+    // The next leader must know that the comparison is missing.
+    split.directoryNode.killProcess();
+    split.directoryNode.startProcess();
+    scenario.scheduler.runFor(10_000);
+    AdminCall call = AdminCall.of("operator");
+
+    split.assertRefusal(
+        admin ->
+            revokedAccess.equals("device")
+                ? admin.revokeDevice(call, user, "tablet")
+                : admin.setMembership(call, "north", user, false, null));
+
+    split.assertClosureAfterReconnection();
+  }
+
+  @Test
+  void assignmentThatUndoesALostOneIsNotAcknowledgedWhileTheHomeIsUnreachable() {
+    SplitCluster split = new SplitCluster();
+    Scenario scenario = split.scenario;
+    String patient = findUserWithDirectoryOn(split.directoryNode);
+    scenario.importPatient(patient, "north");
+    split.loseChange(
+        split.directoryNode,
+        split.teamNode,
+        () -> scenario.administrator.assignPatient(patient, List.of("north", "south")));
+
+    split.assertRefusal(
+        admin -> admin.assignPatient(AdminCall.of("operator"), patient, List.of("north"), null));
+
+    split.assertClosureAfterReconnection();
+  }
+
   /** Expected to fail: see the known issues in the README. */
   @Test
-  void lossIsNotYetDetectedWhileThePeerIsUnreachable() {
-    Scenario scenario =
-        new Scenario(new ClusterShape(3, 6, 1, 1 << 20, 1L << 30, Long.MAX_VALUE, 300_000));
-    List<SimulatedNode> nodes = scenario.cluster.getNodes();
-    scenario.importPatient("p1", "north");
-    List<String> teamUrls =
-        scenario
-            .awaitResult(scenario.cluster.listTeams(scenario.leader, Scenario.NURSE))
-            .getFirst()
-            .replicas();
-    SimulatedNode teamNode =
-        nodes.stream()
-            .filter(node -> teamUrls.contains(node.getClientUrl()))
-            .findFirst()
-            .orElseThrow();
-    SimulatedNode directoryNode = nodes.get((teamNode.getId() + 1) % nodes.size());
-    String user = findUserWithDirectoryOn(directoryNode);
-    scenario.scheduler.runFor(2_000);
-    SimulatedNode.Backup oldCopy = directoryNode.createBackup();
+  void rollbackIsNotYetDetectedWhileThePeerIsUnreachable() {
+    SplitCluster split = new SplitCluster();
+    Scenario scenario = split.scenario;
+    String user = findUserWithDirectoryOn(split.directoryNode);
     scenario.awaitResult(scenario.administrator.setMembership("north", user, true));
-    scenario.scheduler.runFor(2_000);
-    scenario.cluster.getCheckers().disableChecks();
-    scenario.isolateNode(teamNode);
-    directoryNode.restoreBackup(oldCopy);
-    directoryNode.startProcess();
-    scenario.scheduler.runFor(10_000);
-
-    scenario.awaitResult(
-        scenario.cluster.callNode(
-            directoryNode,
-            process ->
-                process
-                    .getAdminService()
-                    .setMembership(AdminCall.of("operator"), "north", user, false, null)));
+    split.loseChange(
+        split.teamNode,
+        split.directoryNode,
+        () ->
+            split.callAdmin(
+                admin ->
+                    admin.setMembership(AdminCall.of("operator"), "north", user, false, null)));
 
     DirectReader reader = new DirectReader(scenario.cluster, new Author(user, "tablet"), "north");
-    List<String> events = scenario.pullEvents(reader, teamNode);
+    List<String> events = scenario.pullEvents(reader, split.teamNode);
+
     assertThatThrownBy(() -> assertThat(events).as("events after the revoke").isEmpty())
         .isInstanceOf(AssertionError.class)
         .hasMessageContaining("state p1");
-    scenario.cluster.getNetwork().unblockLinks();
-    scenario.scheduler.runFor(10_000);
-    assertThat(nodes).allMatch(node -> node.getProcess().isClosed());
+    split.assertClosureAfterReconnection();
+  }
+
+  /**
+   * The partitions on the other nodes cannot answer, so nothing shows whether entries were lost.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void partitionWaitsForUnreachablePeersOnlyIfMostOfItsDisksAreEmpty(int wipedCount) {
+    Scenario scenario =
+        new Scenario(new ClusterShape(7, 7, 3, 1 << 20, 1L << 30, Long.MAX_VALUE, 300_000));
+    scenario.importPatient("p1", "north");
+    scenario.scheduler.runFor(2_000);
+    List<SimulatedNode> teamNodes = scenario.listNodesOfNorth();
+    List<SimulatedNode> nodes = scenario.cluster.getNodes();
+    scenario.cluster.getCheckers().disableChecks();
+    nodes.forEach(SimulatedNode::killProcess);
+    teamNodes.stream().limit(wipedCount).forEach(SimulatedNode::wipeDisks);
+    DirectReader reader = new DirectReader(scenario.cluster, Scenario.NURSE, "north");
+
+    // The second start finds no empty disk.
+    for (int startCount = 0; startCount < 2; startCount++) {
+      teamNodes.forEach(SimulatedNode::killProcess);
+      teamNodes.forEach(SimulatedNode::startProcess);
+      scenario.scheduler.runFor(20_000);
+      DirectReader newReader = new DirectReader(scenario.cluster, Scenario.NURSE, "north");
+      assertThat(scenario.pullEvents(newReader, teamNodes.getLast()).isEmpty())
+          .isEqualTo(wipedCount == 2);
+    }
+
+    startNodes(scenario, nodes);
+    assertThat(scenario.pullEvents(reader, teamNodes.getLast())).contains("state p1 v0");
+    assertThat(nodes).noneMatch(node -> node.getProcess().isClosed());
+  }
+
+  /** Has one replica for each partition, so one old disk is a majority. */
+  private static final class SplitCluster {
+    final Scenario scenario =
+        new Scenario(new ClusterShape(3, 6, 1, 1 << 20, 1L << 30, Long.MAX_VALUE, 300_000));
+    final SimulatedNode teamNode;
+    final SimulatedNode directoryNode;
+
+    SplitCluster() {
+      scenario.importPatient("p1", "north");
+      teamNode = scenario.listNodesOfNorth().getFirst();
+      List<SimulatedNode> nodes = scenario.cluster.getNodes();
+      directoryNode = nodes.get((teamNode.getId() + 1) % nodes.size());
+    }
+
+    /** Starts {@code restoredNode} on its disk from before {@code change}. */
+    void loseChange(
+        SimulatedNode restoredNode,
+        SimulatedNode isolatedNode,
+        Supplier<CompletableFuture<?>> change) {
+      scenario.scheduler.runFor(2_000);
+      SimulatedNode.Backup oldCopy = restoredNode.createBackup();
+      scenario.cluster.getCheckers().disableChecks();
+      scenario.awaitResult(change.get());
+      scenario.scheduler.runFor(2_000);
+      scenario.isolateNode(isolatedNode);
+      restoredNode.restoreBackup(oldCopy);
+      restoredNode.startProcess();
+      scenario.scheduler.runFor(10_000);
+    }
+
+    CompletableFuture<?> callAdmin(Function<AdminService, CompletableFuture<?>> call) {
+      return scenario.cluster.callNode(
+          directoryNode, process -> call.apply(process.getAdminService()));
+    }
+
+    void assertRefusal(Function<AdminService, CompletableFuture<?>> call) {
+      assertThatThrownBy(() -> scenario.awaitResult(callAdmin(call)))
+          .rootCause()
+          .isInstanceOfSatisfying(
+              ApiException.class,
+              error -> assertThat(error.getCode()).isEqualTo(ErrorCode.UNAVAILABLE));
+    }
+
+    void assertClosureAfterReconnection() {
+      scenario.cluster.getNetwork().unblockLinks();
+      scenario.scheduler.runFor(10_000);
+      assertThat(scenario.cluster.getNodes()).allMatch(node -> node.getProcess().isClosed());
+    }
   }
 
   private static String findUserWithDirectoryOn(SimulatedNode node) {

@@ -82,6 +82,11 @@ final class Scenario {
     scheduler.runFor(100);
   }
 
+  List<SimulatedNode> listNodesOfNorth() {
+    List<String> urls = awaitResult(cluster.listTeams(leader, NURSE)).getFirst().replicas();
+    return cluster.getNodes().stream().filter(node -> urls.contains(node.getClientUrl())).toList();
+  }
+
   void isolateNode(SimulatedNode node) {
     cluster.getNetwork().isolateMachines(List.of(node.getMachine()));
   }

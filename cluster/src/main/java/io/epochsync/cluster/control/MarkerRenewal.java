@@ -1,5 +1,6 @@
 package io.epochsync.cluster.control;
 
+import io.epochsync.cluster.RpcTypes;
 import io.epochsync.cluster.control.state.StateCache;
 import io.epochsync.consensus.RaftHost;
 import io.epochsync.consensus.runtime.EventLoop;
@@ -21,7 +22,6 @@ final class MarkerRenewal {
   /** Limits each node to about 1,000 requests per second, whatever the number of senders. */
   private static final long INTERVAL_MILLIS_PER_NODE = 1;
 
-  private static final int RENEW_COPY_MARKER = 29;
   private static final byte[] NO_BYTES = new byte[0];
 
   private final EventLoop loop;
@@ -48,7 +48,7 @@ final class MarkerRenewal {
       // An undecided copy must keep the marker that identifies it as a copy.
       host.getRpc()
           .registerHandler(
-              RENEW_COPY_MARKER,
+              RpcTypes.RENEW_COPY_MARKER,
               (_, _) ->
                   (copyCheck.isDecided() ? localRenewals.addRequest() : CompletableFuture.allOf())
                       .thenApply(_ -> NO_BYTES));
@@ -83,7 +83,7 @@ final class MarkerRenewal {
                     .call(
                         node,
                         RaftHost.CONTROLLER_GROUP,
-                        RENEW_COPY_MARKER,
+                        RpcTypes.RENEW_COPY_MARKER,
                         NO_BYTES,
                         PEER_TIMEOUT_MILLIS)
                     .thenRun(

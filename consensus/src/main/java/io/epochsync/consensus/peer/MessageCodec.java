@@ -162,7 +162,10 @@ final class MessageCodec {
               .writeBoolean(response.isGranted());
       case RaftMessage.StartElection request ->
           request.last().write(writeType(output, BodyType.START_ELECTION));
-      case RaftMessage.Probe probe -> writeType(output, BodyType.PROBE).writeLong(probe.roundId());
+      case RaftMessage.Probe probe ->
+          writeType(output, BodyType.PROBE)
+              .writeLong(probe.roundId())
+              .writeBoolean(probe.hasLostMajority());
       case RaftMessage.ProbeResponse response -> {
         writeType(output, BodyType.PROBE_RESPONSE).writeLong(response.roundId());
         response.last().write(writeType(output, response.probeStatus()));
@@ -197,7 +200,7 @@ final class MessageCodec {
               input.readBoolean(), input.readBoolean(), LogPosition.read(input));
       case VOTE_RESPONSE -> new RaftMessage.VoteResponse(input.readBoolean(), input.readBoolean());
       case START_ELECTION -> new RaftMessage.StartElection(LogPosition.read(input));
-      case PROBE -> new RaftMessage.Probe(input.readLong());
+      case PROBE -> new RaftMessage.Probe(input.readLong(), input.readBoolean());
       case PROBE_RESPONSE ->
           new RaftMessage.ProbeResponse(
               input.readLong(),

@@ -56,8 +56,9 @@ public sealed interface RaftMessage {
    * A restart guard's question, which a node answers even if it has no replica of the group.
    *
    * @param roundId a random ID, so that no answer to an earlier question counts
+   * @param hasLostMajority whether an earlier round has found most voters without their logs
    */
-  record Probe(long roundId) implements RaftMessage {}
+  record Probe(long roundId, boolean hasLostMajority) implements RaftMessage {}
 
   /**
    * What a node durably knows about the group.

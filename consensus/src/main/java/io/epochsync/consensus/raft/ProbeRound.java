@@ -153,6 +153,20 @@ final class ProbeRound {
                     answer.term() == term && answer.response().probeStatus() == ProbeStatus.LEADER);
   }
 
+  /** Returns whether the group has entries, and a majority of its voters has none of them. */
+  boolean hasLostMajority() {
+    ProbeResponse latest = getLatestResponse();
+    return latest.commitIndex() > 0
+        && latest.committedConfiguration().hasMajority(this::hasNoEntries);
+  }
+
+  private boolean hasNoEntries(Member voter) {
+    Answer answer = answers.get(voter.node());
+    return answer == null
+        ? isLost(voter)
+        : getProbeStatus(voter) == ProbeStatus.ABSENT || answer.response().last().index() == 0;
+  }
+
   int getHighestTerm() {
     return answers.values().stream().mapToInt(Answer::term).max().orElseThrow();
   }

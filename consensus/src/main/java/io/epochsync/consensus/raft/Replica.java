@@ -48,6 +48,7 @@ final class Replica implements RaftReplica, EntryApplier.Listener {
   private long recoveryMillis;
   private int lastLedTerm = -1;
   private boolean isRecovering = true;
+  private boolean hasLostMajority;
   private boolean isLeader;
   private boolean isDamaged;
 
@@ -131,6 +132,11 @@ final class Replica implements RaftReplica, EntryApplier.Listener {
   @Override
   public long getRecoveryMillis() {
     return isRecovering ? context.loop().getMonotonicMillis() : recoveryMillis;
+  }
+
+  @Override
+  public boolean hasLostMajority() {
+    return hasLostMajority;
   }
 
   @Override
@@ -286,6 +292,7 @@ final class Replica implements RaftReplica, EntryApplier.Listener {
       }
       return;
     }
+    hasLostMajority |= body instanceof RaftMessage.Probe probe && probe.hasLostMajority();
     if (body instanceof RaftMessage.ProbeResponse response) {
       guard.onResponse(sender, message.term(), response);
     } else if (participant == null) {
@@ -295,6 +302,7 @@ final class Replica implements RaftReplica, EntryApplier.Listener {
       participant.onProbe(sender, message);
     } else {
       participant.onMessage(sender, message);
+      hasLostMajority &= sender.node() != getLeaderNode() || !hasAppliedCurrentTerm();
     }
     finishEvent();
   }
@@ -375,18 +383,22 @@ final class Replica implements RaftReplica, EntryApplier.Listener {
       return;
     }
     if (participant == null && guard.isReleased()) {
+      hasLostMajority |= guard.hasLostMajority();
       participant = new Participant(context, this, guard);
     }
+    hasLostMajority &= !isLeader;
     noteConfiguration();
     noteRecovery();
     applier.scheduleTurn();
     administration.checkTransfer();
   }
 
+  private boolean hasAppliedCurrentTerm() {
+    return log.contains(new LogPosition(log.getCurrentTerm(), getAppliedIndex()));
+  }
+
   private void noteRecovery() {
-    if (isRecovering
-        && getLeaderNode() != NO_LEADER
-        && log.contains(new LogPosition(log.getCurrentTerm(), getAppliedIndex()))) {
+    if (isRecovering && getLeaderNode() != NO_LEADER && hasAppliedCurrentTerm()) {
       isRecovering = false;
       recoveryMillis = context.loop().getMonotonicMillis();
     }

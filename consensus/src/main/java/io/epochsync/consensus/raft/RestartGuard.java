@@ -38,6 +38,7 @@ final class RestartGuard {
   private int completedRounds;
   private int highestTerm;
   private boolean hasSkippedVoter;
+  private boolean hasLostMajority;
   private boolean isCaughtUp;
 
   RestartGuard(HostContext context, GroupLog log) {
@@ -53,6 +54,11 @@ final class RestartGuard {
 
   boolean isReleased() {
     return requiredPosition != null;
+  }
+
+  /** Returns whether a round has found a majority of the voters without their logs. */
+  boolean hasLostMajority() {
+    return hasLostMajority;
   }
 
   boolean isCaughtUp() {
@@ -120,6 +126,7 @@ final class RestartGuard {
     completedRounds++;
     highestTerm = Math.max(highestTerm, round.getHighestTerm());
     hasSkippedVoter |= !round.hasAllAnswers();
+    hasLostMajority |= round.hasLostMajority();
     if (requiredPosition != null) {
       requiredPosition = Collections.min(List.of(requiredPosition, round.getBestVoterPosition()));
       round = createRound();
@@ -169,6 +176,8 @@ final class RestartGuard {
   }
 
   private void sendProbe(int node) {
-    context.sender().send(log, new Member(node, 0), new RaftMessage.Probe(round.getId()));
+    context
+        .sender()
+        .send(log, new Member(node, 0), new RaftMessage.Probe(round.getId(), hasLostMajority));
   }
 }

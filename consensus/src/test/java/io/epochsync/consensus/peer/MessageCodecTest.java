@@ -65,7 +65,7 @@ final class MessageCodecTest {
                 values.createBoolean(), values.createBoolean(), values.createPosition()),
             new RaftMessage.VoteResponse(values.createBoolean(), values.createBoolean()),
             new RaftMessage.StartElection(values.createPosition()),
-            new RaftMessage.Probe(values.createLong()),
+            new RaftMessage.Probe(values.createLong(), /* hasLostMajority= */ true),
             new RaftMessage.ProbeResponse(
                 values.createLong(),
                 RaftMessage.ProbeStatus.CURRENT,

@@ -25,6 +25,12 @@ public sealed interface Command {
   /** A leader's first command, with a random ID for the timeline. */
   record StartTerm(long timelineId) implements Command {}
 
+  /** Adds every other partition to the {@code UncheckedPeers}, with the end of its outbox. */
+  record StartPeerCheck(boolean hasLostMajority) implements Command {}
+
+  /** Removes {@code peers} from the {@code UncheckedPeers}. */
+  record FinishPeerCheck(List<Integer> peers) implements Command {}
+
   /** Makes every earlier timeline position count as lost, once for each {@code restoreId}. */
   record ResetTimeline(long restoreId) implements Command {}
 

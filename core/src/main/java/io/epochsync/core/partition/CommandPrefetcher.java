@@ -81,6 +81,8 @@ record CommandPrefetcher(
           Command.RecordRestore _,
           Command.FenceSuspensions _,
           Command.Trim _,
+          Command.StartPeerCheck _,
+          Command.FinishPeerCheck _,
           Command.RecordCall _,
           Command.RunOnce _,
           Command.AdvancePurges _,

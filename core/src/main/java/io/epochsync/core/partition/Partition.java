@@ -19,6 +19,8 @@ import io.epochsync.core.message.Message;
 import io.epochsync.core.message.MessageEncoder;
 import io.epochsync.core.message.Outbox;
 import io.epochsync.core.message.OutboxBudget;
+import io.epochsync.core.message.OutboxPosition;
+import io.epochsync.core.message.UncheckedPeers;
 import io.epochsync.core.model.FeatureLevel;
 import io.epochsync.core.model.Hashes;
 import io.epochsync.core.model.Invariants;
@@ -45,6 +47,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -85,6 +88,7 @@ public final class Partition {
   private final HeldListing heldListing;
   private final PartitionTable<Outbox> outboxes = new PartitionTable<>();
   private final PartitionTable<Inbox> inboxes = new PartitionTable<>();
+  private final UncheckedPeers uncheckedPeers = new UncheckedPeers(changes);
   private final MessageEncoder messageEncoder = new MessageEncoder();
   private final OutboxBudget outboxBudget;
   private final PushDecider decider;
@@ -155,6 +159,7 @@ public final class Partition {
     partition.restoreApplier.load(store);
     Outbox.loadOutboxes(store, partition::getOutbox);
     Inbox.loadInboxes(store, partition::getInbox);
+    partition.uncheckedPeers.load(store);
     partition.heldListing.load(store);
     partition.incomingHandoffs.load(store);
     partition.outgoingHandoffs.load(store);
@@ -281,6 +286,10 @@ public final class Partition {
 
   public @Nullable Outbox findOutbox(int destination) {
     return outboxes.get(destination);
+  }
+
+  public UncheckedPeers getUncheckedPeers() {
+    return uncheckedPeers;
   }
 
   public OutgoingHandoffs getOutgoingHandoffs() {
@@ -487,6 +496,18 @@ public final class Partition {
     return inboxes.computeIfAbsent(source, _ -> new Inbox(source, store));
   }
 
+  /** Returns the last sequence that this partition has queued for each other one. */
+  private List<OutboxPosition> listOutboxEnds() {
+    return IntStream.range(0, config.partitionCount())
+        .filter(peer -> peer != config.partition())
+        .mapToObj(
+            peer -> {
+              Outbox outbox = outboxes.get(peer);
+              return new OutboxPosition(peer, outbox == null ? 0 : outbox.getLastSequence());
+            })
+        .toList();
+  }
+
   private void migrateCopy(PatientCopy.Row row) {
     PatientCopy copy = new PatientCopy(storage, row);
     getOrCreateTeam(row.admission().team()).addCopy(copy);
@@ -594,6 +615,9 @@ public final class Partition {
               lastCommandIndex,
               teams.values(),
               changes);
+      case Command.StartPeerCheck start ->
+          uncheckedPeers.addPeers(listOutboxEnds(), start.hasLostMajority());
+      case Command.FinishPeerCheck finish -> uncheckedPeers.removePeers(finish.peers());
       case Command.ResetTimeline reset ->
           timeline.resetTerms(
               new Timeline.Position(reset.restoreId(), appliedIndex), teams.values(), changes);

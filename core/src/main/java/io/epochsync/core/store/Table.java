@@ -55,7 +55,8 @@ public enum Table {
   SUSPENDED_USER,
   OLD_DISKS,
   CLOCK_HEAD,
-  CLOCK_GAP;
+  CLOCK_GAP,
+  UNCHECKED_PEERS;
 
   /** Returns a writer that holds the prefix of this table's keys. */
   public ByteWriter startKey() {

@@ -15,12 +15,14 @@ import io.epochsync.core.directory.AccessOperation;
 import io.epochsync.core.directory.AccessOutcome;
 import io.epochsync.core.directory.AccessResult;
 import io.epochsync.core.directory.Directory;
+import io.epochsync.core.model.TeamRef;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /**
  * A directory leader's part in access operations: it awaits their fences, commits their completion
@@ -40,13 +42,16 @@ public final class AccessDriver {
           RpcTypes.RUN_ADMIN_CALL,
           CallRequest.class,
           AccessResult.class,
-          (replica, request) ->
-              replica
-                  .getLeadership()
-                  .access
-                  .runCall(request)
-                  .thenCompose(
-                      result -> renewCopyMarkers(replica, request).thenApply(_ -> result)));
+          (replica, request) -> {
+            PartitionLeader leader = replica.getLeadership();
+            AccessOperation operation = request.command.submit().request().operation();
+            return leader
+                .access
+                .runCall(request)
+                .thenCompose(
+                    result ->
+                        confirmRemoval(replica, leader, operation, result).thenApply(_ -> result));
+          });
 
   private static final long RETRY_DELAY_MILLIS = 50;
 
@@ -129,12 +134,30 @@ public final class AccessDriver {
         .thenCompose(result -> addMissingRecords(submit.request().operation(), result));
   }
 
-  /** A restore in place must not undo an acknowledged revoke or purge without being detected. */
-  private static CompletableFuture<Void> renewCopyMarkers(
-      PartitionReplica replica, CallRequest request) {
-    return canRemoveAccess(request.command.submit().request().operation())
-        ? replica.view.renewCopyMarkers()
-        : CompletableFuture.allOf();
+  /**
+   * A revoke or purge is acknowledged only if no lost entry can have made it ineffective, and if
+   * the nodes would detect a restore in place that undoes it.
+   */
+  private static CompletableFuture<?> confirmRemoval(
+      PartitionReplica replica,
+      PartitionLeader leader,
+      AccessOperation operation,
+      AccessResult result) {
+    if (!canRemoveAccess(operation)) {
+      return CompletableFuture.allOf();
+    }
+    // Only these partitions can have the effect of a lost operation and get no message of this one.
+    List<Integer> peers =
+        switch (operation.getOriginal()) {
+          case AccessOperation.SetMembership membership -> List.of(membership.team().partition());
+          case AccessOperation.AssignPatient _ ->
+              result.teams().stream().map(TeamRef::partition).toList();
+          case AccessOperation.RevokeDevice _ ->
+              IntStream.range(0, replica.view.getPartitionCount()).boxed().toList();
+          default -> List.of();
+        };
+    return Futures.callAll(peers, leader.sequences::awaitComparison)
+        .thenCompose(_ -> replica.view.renewCopyMarkers());
   }
 
   private static boolean canRemoveAccess(AccessOperation operation) {

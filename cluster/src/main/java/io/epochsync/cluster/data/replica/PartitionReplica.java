@@ -17,6 +17,7 @@ import io.epochsync.cluster.data.sync.SharedBuilds;
 import io.epochsync.cluster.data.sync.TeamWatchers;
 import io.epochsync.consensus.RaftGroup;
 import io.epochsync.consensus.runtime.EventLoop;
+import io.epochsync.core.command.Command;
 import io.epochsync.core.cursor.PageScope;
 import io.epochsync.core.directory.AccessOutcome;
 import io.epochsync.core.directory.Directory;
@@ -29,6 +30,7 @@ import io.epochsync.core.patient.Handoff;
 import io.epochsync.core.store.StateCaches;
 import io.epochsync.core.team.Removal;
 import io.epochsync.core.team.Team;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -252,6 +254,16 @@ public final class PartitionReplica implements DataPlane.Replica, PartitionListe
 
   public void addLoad(long units) {
     loadCounter += units;
+  }
+
+  /** Returns the command with which a leader that follows a restart begins its term. */
+  Optional<Command> createPeerCheck() {
+    boolean hasLostMajority = group != null && group.hasLostMajority();
+    return group == null
+            || hasLostMajority
+            || loop.getMonotonicMillis() < SequenceCheck.getWaitEndMillis(group)
+        ? Optional.of(new Command.StartPeerCheck(hasLostMajority))
+        : Optional.empty();
   }
 
   void setDigestMismatch(@Nullable String description) {

@@ -28,6 +28,7 @@ import io.epochsync.core.store.Prefetch;
 import io.epochsync.core.store.StateCaches;
 import io.epochsync.core.store.Store;
 import io.epochsync.core.team.BuildCache;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -298,9 +299,15 @@ public final class PartitionStateMachine implements ReplicatedStateMachine {
 
   @Override
   public byte[] createLeaderEntry() {
-    Command start = new Command.StartTerm(loop.getRandom().nextLong(Long.MAX_VALUE));
+    List<Command> commands = new ArrayList<>();
+    commands.add(new Command.StartTerm(loop.getRandom().nextLong(Long.MAX_VALUE)));
+    if (view.getPartitionCount() > 1) {
+      replica.createPeerCheck().ifPresent(commands::add);
+    }
     return LogEntry.encode(
-        replica.getWriteLevel(), loop.getWallMillis(), List.of(Command.CODEC.encode(start)));
+        replica.getWriteLevel(),
+        loop.getWallMillis(),
+        commands.stream().map(Command.CODEC::encode).toList());
   }
 
   @Override

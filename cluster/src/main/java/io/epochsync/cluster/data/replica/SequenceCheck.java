@@ -7,13 +7,20 @@ import io.epochsync.cluster.RpcTypes;
 import io.epochsync.cluster.control.state.HistoryLoss;
 import io.epochsync.cluster.data.routing.PartitionCall;
 import io.epochsync.cluster.data.routing.PartitionRouter;
+import io.epochsync.consensus.RaftGroup;
+import io.epochsync.consensus.UnavailableException;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Failures;
 import io.epochsync.consensus.runtime.Futures;
+import io.epochsync.core.command.Command;
 import io.epochsync.core.message.Outbox;
+import io.epochsync.core.message.UncheckedPeers;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +31,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A peer can have applied only messages that this partition had committed, and can have trimmed
  * only messages that this partition had applied. A peer gets no message of this term before its
- * comparison, so new messages cannot hide a reused sequence.
+ * comparison, so new messages cannot hide a reused sequence. After a restart, {@link
+ * UncheckedPeers} extends that to the following terms.
  */
 public final class SequenceCheck {
   /** Each side compares the other's report, so one exchange serves both. */
@@ -38,6 +46,7 @@ public final class SequenceCheck {
   /**
    * Entries are lost only if replicas restart. For this long after that, a leader serves no request
    * until the check is complete. The limit keeps an unavailable partition from blocking the others.
+   * It does not apply after a majority of the replicas has started empty.
    */
   private static final long MAX_WAIT_MILLIS = 3_000;
 
@@ -57,6 +66,13 @@ public final class SequenceCheck {
   /** By unchecked peer, the last sequence of its outbox at the start of the term. */
   private final Map<Integer, Long> startSequences = new HashMap<>();
 
+  /** By unchecked peer, what completes with its comparison. */
+  private final Map<Integer, CompletableFuture<Void>> comparisons = new TreeMap<>();
+
+  /** The compared peers that no command has removed from the {@link UncheckedPeers} yet. */
+  private final BitSet unrecordedPeers = new BitSet();
+
+  private boolean isRecording;
   private int lastCalledPeer;
   private boolean isClosed;
 
@@ -79,7 +95,7 @@ public final class SequenceCheck {
     this.router = router;
     this.replica = replica;
     this.shipper = shipper;
-    waitEndMillis = replica.getGroup().getRecoveryMillis() + MAX_WAIT_MILLIS;
+    waitEndMillis = getWaitEndMillis(replica.getGroup());
     lastCalledPeer = replica.partition;
     uncheckedPeers.set(0, view.getPartitionCount());
     uncheckedPeers.clear(replica.partition);
@@ -98,9 +114,35 @@ public final class SequenceCheck {
         });
   }
 
+  static long getWaitEndMillis(RaftGroup group) {
+    return group.getRecoveryMillis() + MAX_WAIT_MILLIS;
+  }
+
   /** Returns whether the leader must not serve requests yet. */
   boolean isBlocking() {
-    return !uncheckedPeers.isEmpty() && loop.getMonotonicMillis() < waitEndMillis;
+    return !uncheckedPeers.isEmpty()
+        && (loop.getMonotonicMillis() < waitEndMillis
+            || replica.getState().getUncheckedPeers().hasLostMajority());
+  }
+
+  /**
+   * Completes when {@code peer} has been compared since the last restart, and so depends on no lost
+   * entry. Fails if {@code peer} does not answer.
+   */
+  CompletableFuture<Void> awaitComparison(int peer) {
+    if (isClosed) {
+      return createLeaderChangeFailure();
+    }
+    if (inconsistentPeers.get(peer)) {
+      return Failures.createUnavailable(describeInconsistency(peer));
+    }
+    if (isChecked(peer) || findRecordedSequence(peer) == null) {
+      return CompletableFuture.allOf();
+    }
+    CompletableFuture<Void> comparison =
+        comparisons.computeIfAbsent(peer, _ -> new CompletableFuture<>());
+    prioritizePeer(peer);
+    return comparison;
   }
 
   /** A message of an unchecked peer can answer one that this partition has lost. */
@@ -110,6 +152,8 @@ public final class SequenceCheck {
 
   void close() {
     isClosed = true;
+    List.copyOf(comparisons.keySet())
+        .forEach(peer -> failComparison(peer, "the partition's leader has changed"));
   }
 
   /** Calls {@code peer} at once, beyond the limit, because a message waits for it. */
@@ -151,6 +195,13 @@ public final class SequenceCheck {
         _ -> finishCall.run(),
         failure -> {
           shipper.failIfNotPermitted(peer, failure);
+          failComparison(
+              peer,
+              "partition "
+                  + replica.partition
+                  + " has restarted, and has not reached partition "
+                  + peer
+                  + " since");
           loop.schedule(RETRY_DELAY_MILLIS, finishCall);
         });
   }
@@ -195,7 +246,8 @@ public final class SequenceCheck {
     Outbox outbox = replica.getState().findOutbox(peer);
     long sentSequence =
         uncheckedPeers.get(peer) || outbox == null
-            ? startSequences.getOrDefault(peer, 0L)
+            ? Objects.requireNonNullElse(
+                findRecordedSequence(peer), startSequences.getOrDefault(peer, 0L))
             : outbox.getLastSequence();
     long appliedSequence = replica.getState().getAppliedSequence(peer);
     if (report.appliedSequence <= sentSequence && report.deliveredSequence <= appliedSequence) {
@@ -219,8 +271,61 @@ public final class SequenceCheck {
   private void finishPeer(int peer) {
     uncheckedPeers.clear(peer);
     startSequences.remove(peer);
-    if (!inconsistentPeers.get(peer)) {
-      shipper.permitDestination(peer);
+    if (inconsistentPeers.get(peer)) {
+      failComparison(peer, describeInconsistency(peer));
+      return;
     }
+    if (findRecordedSequence(peer) == null) {
+      shipper.permitDestination(peer);
+    } else {
+      unrecordedPeers.set(peer);
+      recordPeers();
+    }
+    CompletableFuture<Void> comparison = comparisons.remove(peer);
+    if (comparison != null) {
+      comparison.complete(null);
+    }
+  }
+
+  /** A later leader would take a message before this commit for proof of a loss. */
+  private void recordPeers() {
+    if (isClosed || isRecording || unrecordedPeers.isEmpty()) {
+      return;
+    }
+    isRecording = true;
+    List<Integer> peers = unrecordedPeers.stream().boxed().toList();
+    Runnable finishCommit =
+        () -> {
+          isRecording = false;
+          recordPeers();
+        };
+    Futures.continueOnLoop(
+        loop,
+        replica.getLeadership().commands.commit(new Command.FinishPeerCheck(peers)),
+        _ -> {
+          peers.forEach(unrecordedPeers::clear);
+          peers.forEach(shipper::permitDestination);
+          finishCommit.run();
+        },
+        _ -> loop.schedule(RETRY_DELAY_MILLIS, finishCommit));
+  }
+
+  private @Nullable Long findRecordedSequence(int peer) {
+    return replica.getState().getUncheckedPeers().findSequence(peer);
+  }
+
+  private void failComparison(int peer, String reason) {
+    CompletableFuture<Void> comparison = comparisons.remove(peer);
+    if (comparison != null) {
+      comparison.completeExceptionally(new UnavailableException(reason));
+    }
+  }
+
+  private String describeInconsistency(int peer) {
+    return "partition "
+        + replica.partition
+        + " has lost committed entries that partition "
+        + peer
+        + " depends on";
   }
 }
