@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  *     feature level 4
  * @param previousHistoryId the history before {@code historyId} if the cluster has detected that
  *     restore itself, and otherwise null
+ * @param fingerprint that of the partition's log up to {@code timeline}; null before feature level
+ *     4
  */
 public record Cursor(
     Timeline.Position timeline,
@@ -35,7 +37,8 @@ public record Cursor(
     @Nullable List<Timeline.Ancestor> ancestors,
     @Nullable String device,
     @Nullable Long clockMillis,
-    @Nullable Long previousHistoryId) {
+    @Nullable Long previousHistoryId,
+    @Nullable Long fingerprint) {
   /**
    * The progress of a resync, which sends patients in ID order.
    *
@@ -66,7 +69,8 @@ public record Cursor(
         ancestors,
         device,
         clockMillis,
-        previousHistoryId);
+        previousHistoryId,
+        fingerprint);
   }
 
   /** Returns the cursor that a page of this plan has in {@code newHistoryId}. */
@@ -85,6 +89,7 @@ public record Cursor(
         ancestors,
         newDevice,
         clockMillis,
-        newPreviousHistoryId);
+        newPreviousHistoryId,
+        fingerprint);
   }
 }

@@ -99,7 +99,8 @@ public record CursorExplanation(
         cursor.ancestors(),
         cursor.device(),
         cursor.clockMillis(),
-        cursor.previousHistoryId());
+        cursor.previousHistoryId(),
+        cursor.fingerprint());
   }
 
   private static NextPull describePull(

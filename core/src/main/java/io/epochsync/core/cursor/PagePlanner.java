@@ -417,7 +417,8 @@ public final class PagePlanner {
         partition.getTimelineAncestors(),
         null,
         partition.findClockReading(),
-        null);
+        null,
+        partition.findFingerprint());
   }
 
   private PagePlan createPlan(boolean hasMore, long changeCount) {

@@ -74,6 +74,7 @@ public final class Partition {
   private final Timeline timeline = new Timeline();
   private final CommitClock clock = new CommitClock(changes);
   private final AuditLog auditLog = new AuditLog(changes, this::getFeatureLevel);
+  private final LogFingerprints fingerprints;
   private final ExportLog exportLog;
   private final BackupCatalog backups = new BackupCatalog(changes);
   private final Directory directory;
@@ -112,6 +113,7 @@ public final class Partition {
     store = new CachedStore(rows, caches, changes);
     storage =
         new PatientStorage(store, config.hashes(), config.contentSizes(), this::getAppliedIndex);
+    fingerprints = new LogFingerprints(store, config.hashes());
     heldListing = new HeldListing(this);
     exportLog = new ExportLog(changes, config.hashes());
     storage.setJournalListener(exportLog);
@@ -152,6 +154,7 @@ public final class Partition {
     partition.changes.getDigest().restoreValue(header.appliedIndex(), header.digest());
     partition.timeline.load(store);
     partition.clock.load(store);
+    partition.fingerprints.load(store);
     partition.directory.load(store);
     partition.auditLog.load(store);
     partition.exportLog.load(store);
@@ -204,10 +207,25 @@ public final class Partition {
         && timeline.getPosition(position.index()).equals(position);
   }
 
-  /** As {@link #hasInHistory(Timeline.Position)}, and also after a memory snapshot was resumed. */
+  /**
+   * As {@link #hasInHistory(Timeline.Position)}, and also after a memory snapshot was resumed,
+   * unless {@code fingerprint} is null. It can miss.
+   */
+  public boolean hasInHistory(Timeline.Position position, @Nullable Long fingerprint) {
+    return hasInHistory(position)
+        && (fingerprint == null
+            || fingerprints.isPossibleFingerprint(position.index(), fingerprint));
+  }
+
+  /** Returns the fingerprint of {@link #getTimelinePosition}, or null before feature level 4. */
+  public @Nullable Long findFingerprint() {
+    return fingerprints.findLastFingerprint();
+  }
+
+  /** As {@link #hasInHistory(Timeline.Position, Long)}. It can miss. */
   public boolean hasInHistory(Cursor cursor) {
     Long clockMillis = cursor.clockMillis();
-    return hasInHistory(cursor.timeline())
+    return hasInHistory(cursor.timeline(), cursor.fingerprint())
         && (clockMillis == null || clock.isPossibleReading(cursor.timeline().index(), clockMillis));
   }
 
@@ -384,6 +402,7 @@ public final class Partition {
     appliedIndex = index;
     List<CommandResult> results = entry == null ? List.of() : applyCommands(entry);
     changes.getDigest().finishEntry(index);
+    fingerprints.recordEntry(index, entry);
     return results;
   }
 

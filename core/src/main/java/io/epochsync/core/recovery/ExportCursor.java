@@ -18,9 +18,17 @@ import org.jspecify.annotations.Nullable;
  * snapshot, and then the changes from {@code offset} on.
  *
  * @param auditCount the audit events that the snapshot has. Later ones are among the changes.
+ * @param fingerprint that of the partition's log up to {@code timeline}; null before feature level
+ *     4
  */
 public record ExportCursor(
-    int stream, Timeline.Position timeline, long offset, long auditCount, Phase phase, Key after) {
+    int stream,
+    Timeline.Position timeline,
+    long offset,
+    long auditCount,
+    Phase phase,
+    Key after,
+    @Nullable Long fingerprint) {
   private static final int FORMAT_VERSION = 1;
   private static final RecordCodec<ExportCursor> CODEC = RecordCodec.of(ExportCursor.class);
 
@@ -61,7 +69,8 @@ public record ExportCursor(
         state.getExportLog().getHead() - (state.getExportLog().isEnabled() ? 0 : 1),
         state.getAuditLog().getEntryCount(),
         Phase.PATIENTS,
-        Key.FIRST);
+        Key.FIRST,
+        state.findFingerprint());
   }
 
   /** Throws {@link ApiException} unless {@code text} is a result of {@link #encode}. */
@@ -95,11 +104,7 @@ public record ExportCursor(
   /** Throws {@link ApiException} unless {@code state} can continue this cursor without a gap. */
   public void checkAgainst(Partition state) {
     if (!state.hasInHistory(timeline) || offset > state.getExportLog().getHead()) {
-      throw new ApiException(
-          ErrorCode.HISTORY_CHANGED,
-          "the cursor of stream "
-              + stream
-              + " is from another cluster, or from a history that a restore has lost");
+      throw createHistoryError();
     }
     if (offset < state.getExportLog().getHorizon()) {
       throw new ApiException(
@@ -110,20 +115,52 @@ public record ExportCursor(
     }
   }
 
+  /**
+   * Throws {@link ApiException} if resumed memory has reused the position. Otherwise returns this
+   * cursor with the current position of {@code state}. It can miss.
+   */
+  ExportCursor advanceTimeline(Partition state) {
+    if (!state.hasInHistory(timeline, fingerprint)) {
+      throw createHistoryError();
+    }
+    return new ExportCursor(
+        stream,
+        state.getTimelinePosition(),
+        offset,
+        auditCount,
+        phase,
+        after,
+        state.findFingerprint());
+  }
+
   /** Returns the cursor after {@code last}, or at the next phase if that is null. */
-  ExportCursor advanceSnapshot(Timeline.Position position, @Nullable Key last) {
+  ExportCursor advanceSnapshot(@Nullable Key last) {
     Phase next = last == null ? phase.getNext() : phase;
     return new ExportCursor(
-        stream, position, offset, auditCount, next, Objects.requireNonNullElse(last, Key.FIRST));
+        stream,
+        timeline,
+        offset,
+        auditCount,
+        next,
+        Objects.requireNonNullElse(last, Key.FIRST),
+        fingerprint);
   }
 
   /** Returns the cursor at which the changes follow this snapshot. */
   public ExportCursor skipSnapshot() {
-    return new ExportCursor(stream, timeline, offset, 0, Phase.CHANGES, Key.FIRST);
+    return new ExportCursor(stream, timeline, offset, 0, Phase.CHANGES, Key.FIRST, fingerprint);
   }
 
-  ExportCursor advanceChanges(Timeline.Position position, long nextOffset) {
-    return new ExportCursor(stream, position, nextOffset, 0, phase, after);
+  ExportCursor advanceChanges(long nextOffset) {
+    return new ExportCursor(stream, timeline, nextOffset, 0, phase, after, fingerprint);
+  }
+
+  private ApiException createHistoryError() {
+    return new ApiException(
+        ErrorCode.HISTORY_CHANGED,
+        "the cursor of stream "
+            + stream
+            + " is from another cluster, or from a history that a restore has lost");
   }
 
   private static int computeChecksum(byte[] content) {

@@ -49,11 +49,7 @@ public record ExportPage(
     return next == null || next.phase() != ExportCursor.Phase.TEAM_SETTINGS
         ? this
         : new ExportPage(
-            records,
-            next.advanceSnapshot(next.timeline(), null).encode(),
-            isSnapshot,
-            heartbeatMillis,
-            replicas);
+            records, next.advanceSnapshot(null).encode(), isSnapshot, heartbeatMillis, replicas);
   }
 
   /** Returns the patients whose values the page can have. */

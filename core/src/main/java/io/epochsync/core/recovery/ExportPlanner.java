@@ -9,7 +9,6 @@ import io.epochsync.core.export.ExportEvent;
 import io.epochsync.core.export.ExportRecord;
 import io.epochsync.core.model.TeamRef;
 import io.epochsync.core.partition.Partition;
-import io.epochsync.core.partition.Timeline;
 import io.epochsync.core.patient.Assignment;
 import io.epochsync.core.patient.ContentExport;
 import io.epochsync.core.patient.DetachedPatient;
@@ -81,14 +80,14 @@ public record ExportPlanner(Partition state, ExportCursor cursor, int maxBytes, 
 
   private Plan planChanges() {
     ExportBlocks blocks = state.getExportLog().captureBlocks();
-    Timeline.Position position = state.getTimelinePosition();
+    ExportCursor current = cursor.advanceTimeline(state);
     return new Plan(
         blocks.estimateBytes(cursor.offset(), maxBytes),
         store -> {
           ExportBlocks.Range range = blocks.readRange(store, cursor.offset(), maxBytes);
           return new ExportPage(
               range.records(),
-              cursor.advanceChanges(position, range.endOffset()).encode(),
+              current.advanceChanges(range.endOffset()).encode(),
               false,
               range.endOffset() == blocks.getHead() ? timeMillis : null);
         });
@@ -124,7 +123,7 @@ public record ExportPlanner(Partition state, ExportCursor cursor, int maxBytes, 
         copies.hasNext()
             ? new ExportCursor.Key(team.getName(), lastPatient, 0, 0)
             : new ExportCursor.Key(team.getName() + '\0', "", 0, 0);
-    String next = cursor.advanceSnapshot(state.getTimelinePosition(), last).encode();
+    String next = cursor.advanceTimeline(state).advanceSnapshot(last).encode();
     var readers = homes.stream().map(home -> captureState(home, home.getAssignment())).toList();
     return new Plan(
         byteCount,
@@ -215,7 +214,7 @@ public record ExportPlanner(Partition state, ExportCursor cursor, int maxBytes, 
 
   /** An empty page ends the phase. */
   private Plan planItems(Function<Store, Stream<Item>> source) {
-    Timeline.Position position = state.getTimelinePosition();
+    ExportCursor current = cursor.advanceTimeline(state);
     return new Plan(
         Math.min(maxBytes, MAX_PAGE_ITEMS << 9),
         store -> {
@@ -228,8 +227,7 @@ public record ExportPlanner(Partition state, ExportCursor cursor, int maxBytes, 
             last = item.key;
             idCount += countRecordIds(item.event);
           }
-          return new ExportPage(
-              records, cursor.advanceSnapshot(position, last).encode(), true, null);
+          return new ExportPage(records, current.advanceSnapshot(last).encode(), true, null);
         });
   }
 

@@ -56,7 +56,9 @@ public enum Table {
   OLD_DISKS,
   CLOCK_HEAD,
   CLOCK_GAP,
-  UNCHECKED_PEERS;
+  UNCHECKED_PEERS,
+  FINGERPRINT_HEAD,
+  FINGERPRINT_PAGE;
 
   /** Returns a writer that holds the prefix of this table's keys. */
   public ByteWriter startKey() {

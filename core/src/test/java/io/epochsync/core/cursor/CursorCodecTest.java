@@ -100,6 +100,7 @@ final class CursorCodecTest {
         stamp % 7 == 0 ? null : List.of(new Timeline.Ancestor(stamp + 11, stamp + 12)),
         stamp % 7 == 0 ? null : id,
         stamp % 7 == 0 ? null : stamp + 13,
-        stamp % 7 == 0 ? null : stamp + 14);
+        stamp % 7 == 0 ? null : stamp + 14,
+        stamp % 7 == 0 ? null : stamp & 0xFFFF_FFFFL);
   }
 }

@@ -5,7 +5,6 @@ import static io.epochsync.core.testing.TestCluster.NURSE;
 import static io.epochsync.core.testing.TestCluster.SOUTH;
 import static io.epochsync.core.testing.TestReader.describeEvents;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochsync.core.command.Command;
 import io.epochsync.core.model.Author;
@@ -22,6 +21,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The reply to each mismatch between a cursor and its team. */
 final class CursorRulesTest {
@@ -119,20 +120,46 @@ final class CursorRulesTest {
     assertEvents("change p2 v1");
   }
 
-  /** Expected to fail: see the known issues in the README. */
-  @Test
-  void resumedMemoryIsNotYetDetectedIfTheClockIsNotCorrected() {
+  /** With later entries, the reused position is in a page that only the store has. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1_000})
+  void resumedMemoryIsDetectedIfTheClockIsNotCorrected(int laterEntryCount) {
     long snapshotIndex = cluster.getLeader(NORTH).getPartition().getAppliedIndex();
     long snapshotMillis = cluster.getTimeMillis();
+    Cursor earlierCursor = reader.getCursor();
     cluster.writeRecords(NORTH, "p1", CHART);
     reader.pullAll();
     cluster.truncateLog(NORTH.partition(), snapshotIndex);
     cluster.advanceTime(snapshotMillis - cluster.getTimeMillis());
     cluster.writeRecords(NORTH, "p2", CHART);
+    for (int index = 0; index < laterEntryCount; index++) {
+      cluster.commitCommand(NORTH.partition(), new Command.Trim(List.of()));
+    }
+    cluster.getLeader(NORTH).writeCheckpoint();
+    cluster.getLeader(NORTH).reloadPartition();
 
-    assertThatThrownBy(() -> assertEvents("resync HISTORY_CHANGED", "state p1 v1", "state p2 v1"))
-        .isInstanceOf(AssertionError.class)
-        .hasMessageContaining("resync HISTORY_CHANGED");
+    assertEvents("resync HISTORY_CHANGED", "state p1 v1", "state p2 v1");
+    reader.setPosition(new StartPosition.At(earlierCursor));
+    assertEvents("change p2 v1");
+  }
+
+  @Test
+  void everyCursorSurvivesCheckpointsAndReloads() {
+    List<Cursor> cursors = new ArrayList<>();
+    for (int index = 1; index <= 1_100; index++) {
+      cluster.commitCommand(NORTH.partition(), new Command.Trim(List.of()));
+      reader.pullAll();
+      cursors.add(reader.getCursor());
+      // Some checkpoints fall on each side of the end of a page, and one covers two pages.
+      if (index < 300 || index == 1_000) {
+        cluster.getLeader(NORTH).writeCheckpoint();
+      }
+      if (index < 300 && index % 2 == 0) {
+        cluster.getLeader(NORTH).reloadPartition();
+      }
+    }
+
+    assertThat(cursors).allMatch(cluster.getLeader(NORTH).getPartition()::hasInHistory);
   }
 
   @Test
@@ -167,6 +194,7 @@ final class CursorRulesTest {
                   current.gainEpoch(),
                   stamps[2],
                   stamps[3],
+                  null,
                   null,
                   null,
                   null,

@@ -43,6 +43,23 @@ final class ExportTest {
   }
 
   @Test
+  void refusesACursorWhosePositionResumedMemoryHasReused() {
+    TestExporter exporter = new TestExporter(cluster);
+    cluster.assignPatient("p1", NORTH);
+    cluster.assignPatient("p2", NORTH);
+    long snapshotIndex = north.getPartition().getAppliedIndex();
+    long snapshotMillis = cluster.getTimeMillis();
+    writeChart(NORTH, "p1", "lost");
+    exporter.readAllStreams();
+    cluster.truncateLog(NORTH.partition(), snapshotIndex);
+    cluster.advanceTime(snapshotMillis - cluster.getTimeMillis());
+    writeChart(NORTH, "p2", "kept");
+
+    assertThatThrownBy(() -> exporter.readStream(NORTH.partition()))
+        .hasMessageContaining("a history that a restore has lost");
+  }
+
+  @Test
   void numbersEntriesWithoutGapsAcrossHomesAndRestarts() {
     TestExporter exporter = new TestExporter(cluster);
     exporter.readSnapshot();

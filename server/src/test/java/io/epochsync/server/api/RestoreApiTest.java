@@ -300,6 +300,31 @@ class RestoreApiTest {
     assertThat(patient.readNotes()).containsExactly("edited");
   }
 
+  /** After a resumed memory snapshot, only the fingerprint of a lost review differs. */
+  @Test
+  void reviewOfAnotherEntryAtTheSamePositionReleasesNothing() throws Exception {
+    patient.push(
+        "nurse",
+        "k",
+        "'baseVersion':0,",
+        "{'op':'update','record':'chart','set':{'note':'edited'}}");
+    String history = patient.callAsAdmin("GET", "/held/k", "").get("history").asText();
+    int separatorIndex = history.lastIndexOf('-');
+    assertThat(history.split("-", -1)).as("partition, index, term and fingerprint").hasSize(4);
+    long fingerprint = Long.parseLong(history.substring(separatorIndex + 1), 16);
+    String lostHistory =
+        history.substring(0, separatorIndex + 1) + Long.toHexString(fingerprint ^ 1);
+    String release = "{'onConflict':'overwrite','version':1,'history':'%s'}";
+
+    assertThat(
+            patient.sendAsAdmin("POST", "/held/k/release", release.formatted(lostHistory)).body())
+        .contains("a restore has lost the history of the review");
+
+    patient.callAsAdmin(
+        "POST", "/held/k/release", release.formatted(history.substring(0, separatorIndex)));
+    assertThat(patient.readNotes()).containsExactly("edited");
+  }
+
   /** As after a resumed memory snapshot, the cursor and the review name a known term and index. */
   @Test
   void resumedMemoryInvalidatesEarlierCursorsAndReviewsOnce() throws Exception {

@@ -131,6 +131,7 @@ class StorePullTest {
                 null,
                 null,
                 null,
+                null,
                 null),
             patient.id,
             patient.id + "-nurse");

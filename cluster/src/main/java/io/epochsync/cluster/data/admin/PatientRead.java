@@ -209,9 +209,7 @@ public final class PatientRead implements GatedTransmission.Sender {
   private static GatedResponse addHistory(GatedResponse response, int partition, Partition state) {
     return response instanceof GatedResponse.HeldWrite held
         ? new GatedResponse.HeldWrite(
-            held.summary(),
-            held.review(),
-            ReviewHistory.format(partition, state.getTimelinePosition()))
+            held.summary(), held.review(), ReviewHistory.format(partition, state))
         : response;
   }
 

@@ -6,6 +6,7 @@ import io.epochsync.cluster.ClusterView;
 import io.epochsync.cluster.RpcTypes;
 import io.epochsync.cluster.data.routing.PartitionCall;
 import io.epochsync.cluster.data.routing.PartitionRouter;
+import io.epochsync.core.partition.Partition;
 import io.epochsync.core.partition.Timeline;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ErrorCode;
@@ -19,22 +20,32 @@ import org.jspecify.annotations.Nullable;
  * version numbers out again, so a release that names one needs that position to have survived.
  */
 public final class ReviewHistory {
-  public static final PartitionCall<Timeline.Position, Answer> CONFIRM =
+  public static final PartitionCall<Query, Answer> CONFIRM =
       PartitionCall.createQuery(
           RpcTypes.CONFIRM_POSITION,
-          Timeline.Position.class,
+          Query.class,
           Answer.class,
-          (state, position) -> new Answer(state.hasInHistory(position)));
+          (state, query) -> new Answer(state.hasInHistory(query.position, query.fingerprint)));
 
   private static final Pattern TEXT =
-      Pattern.compile("([0-9]{1,4})-([0-9]{1,18})-([0-9a-f]{1,16})");
+      Pattern.compile("([0-9]{1,4})-([0-9]{1,18})-([0-9a-f]{1,16})(?:-([0-9a-f]{1,8}))?");
+
+  /** {@code fingerprint} is null in a review from before feature level 4. */
+  record Query(Timeline.Position position, @Nullable Long fingerprint) {}
 
   record Answer(boolean isConfirmed) {}
 
   private ReviewHistory() {}
 
-  static String format(int partition, Timeline.Position position) {
-    return partition + "-" + position.index() + "-" + Long.toHexString(position.timelineId());
+  static String format(int partition, Partition state) {
+    Timeline.Position position = state.getTimelinePosition();
+    Long fingerprint = state.findFingerprint();
+    return partition
+        + "-"
+        + position.index()
+        + "-"
+        + Long.toHexString(position.timelineId())
+        + (fingerprint == null ? "" : "-" + Long.toHexString(fingerprint));
   }
 
   /** Fails unless the versions of the review with {@code history} are still the same changes. */
@@ -59,9 +70,10 @@ public final class ReviewHistory {
         new Timeline.Position(
             Long.parseUnsignedLong(matcher.group(3), 16) & Long.MAX_VALUE,
             Long.parseLong(matcher.group(2)));
+    Long fingerprint = matcher.group(4) == null ? null : Long.valueOf(matcher.group(4), 16);
     CompletableFuture<Answer> answer =
         partition < view.getPartitionCount()
-            ? router.callLeader(partition, CONFIRM, position)
+            ? router.callLeader(partition, CONFIRM, new Query(position, fingerprint))
             : completedFuture(new Answer(false));
     return answer.thenAccept(
         result -> {

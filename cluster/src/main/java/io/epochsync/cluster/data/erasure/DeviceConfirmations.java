@@ -111,6 +111,13 @@ public final class DeviceConfirmations {
   public CompletableFuture<Void> recordPull(
       PartitionReplica replica, String teamName, DeviceSync.Sender sender, StartPosition position) {
     return recordRestore(replica, teamName)
+        .thenCompose(
+            // Loads what registerStore reads.
+            _ ->
+                replica.loader.runQuery(
+                    state ->
+                        position instanceof StartPosition.At(Cursor cursor)
+                            && state.hasInHistory(cursor)))
         .thenCompose(_ -> registerStore(replica, teamName, sender, position));
   }
 

@@ -150,10 +150,12 @@ final class HistoryCheck {
       // A follower may not have applied that restore's ResetTimeline yet.
       return false;
     }
-    // A replica that lacks the position can be merely behind.
+    // A replica that lacks the position can be merely behind, or have its fingerprint only on disk.
     TeamRef team = view.findCachedTeam(history.team());
     PartitionReplica replica = team == null ? null : replicas.get(team.partition());
-    return replica != null && replica.getState().hasInHistory(cursor);
+    return replica != null
+        && Boolean.TRUE.equals(
+            replica.getState().store.findLoaded(() -> replica.getState().hasInHistory(cursor)));
   }
 
   /** {@code histories} are of one team. They stay unconfirmed if the call fails. */

@@ -23,13 +23,21 @@ record LostCursorCheck(ClusterView view, PartitionRouter router) {
   CompletableFuture<Void> checkPosition(
       PartitionReplica replica, String team, StartPosition position) {
     if (!(position instanceof StartPosition.At(Cursor cursor))
-        || replica.getState().hasInHistory(cursor)
         || !view.getHistory().isUndeclaredIfLost(cursor)) {
       return CompletableFuture.allOf();
     }
+    return replica
+        .loader
+        .runQuery(state -> state.hasInHistory(cursor))
+        .thenCompose(
+            isKnown ->
+                isKnown ? CompletableFuture.allOf() : askLeader(replica.partition, team, cursor));
+  }
+
+  private CompletableFuture<Void> askLeader(int partition, String team, Cursor cursor) {
     return router
         .callLeader(
-            replica.partition,
+            partition,
             RestoreQueries.FIND_DIVERGENCES,
             new RestoreQueries.CursorQuery(team, List.of(cursor)))
         .thenCompose(
