@@ -20,24 +20,27 @@ replicas, a leader also serves nothing until the exchange is complete, for at mo
 - Letting the operator open the cluster: the partitions would still disagree. Only a restore rebuilds mirrors and teams from homes and directories.
 - Waiting without a limit, or at every election: one unavailable partition would stop the others.
 
+## While the peer is unreachable
+
+After those 3 s the leader served, and acknowledged the revoke of a lost grant as unchanged. A further election could also hide the reused numbers.
+
+- The first entry of a leader after a restart records the end of each outbox. A peer stays in that record, and gets no message, until a leader has compared it. Later leaders compare the recorded sequence.
+- A revoke or assignment is acknowledged only after the comparison with its team's partition, and the revoke of a device after all. Any lost assignment has passed the home that the directory knows.
+- The restart guard reports a majority of empty logs, and the record keeps that across elections and restarts. Such a partition serves nothing until every peer is compared.
+
 ## What remains
 
-If the peer is unreachable for those 3 s, the leader serves until it answers. A further election in that time, after enough new messages for that peer, hides the reused numbers.
-
-This is open. `LostHistoryTest.lossIsNotYetDetectedWhileThePeerIsUnreachable` expects the failure, with one replica for each partition. A directory loses a grant while the team's node is cut off,
-and acknowledges the revoke as unchanged. The user still pulls from that node, and the cluster closes only when the link returns. Without the loss, that revoke gets 503.
-The hidden numbers come from reading the code: one simulated attempt with three new grants and a second restart still closed the cluster.
-
-Left to try:
-
-- Acknowledge a revoke that changes nothing only after the comparison with the team's partition. Only calls on an unreachable team would wait.
-- Log the sequences of each peer that has not been compared, so that a further election compares those and not its own.
+A partition with old copies on a majority of its disks still serves what it has. A team that has lost a revoke then serves that user, and a directory that has lost a patient creates it again.
+Its disks and its messages equal those after an ordinary restart during which one other partition is down. That restart must serve, or one unavailable partition would stop all
+others after each power loss. So the rollback is served too, until the peer answers. No test shows the hidden numbers: a simulated attempt closed the cluster without the record too. Copied files would differ by their marker, but count only on a majority of all nodes; counting them for each partition was not tried.
+`LostHistoryTest.rollbackIsNotYetDetectedWhileThePeerIsUnreachable` expects the failure.
 
 ## Tests
 
-`LostHistoryTest.lossOfAMajorityClosesTheClusterOnlyIfPartitionsDisagree`, and `cases/recovery/majority_loss_breaks_revokes`, which now also requires the closure and the restore
+`LostHistoryTest.lossOfAMajorityClosesTheClusterOnlyIfPartitionsDisagree`, three tests there with an unreachable peer, and `cases/recovery/majority_loss_breaks_revokes`, which now also requires the closure and the restore
 
 ## Cost
 
 Each election makes one call to every other partition, and a term's first message to a partition waits for it. A restart while another partition is down takes up to 3 s longer.
-The recovery from such a loss is a restore. Format: one record type of the controller. A full start makes a call for each pair of partitions: one node with 1,024 partitions used about 13 CPU-seconds in the 25 s after it was ready, in one run on a loaded machine.
+The recovery from such a loss is a restore. While a partition has been down since their directory's restart, revokes of devices take effect but get 503.
+Format: one record type of the controller, two commands and a table. A full start makes a call for each pair of partitions: one node with 1,024 partitions used about 13 CPU-seconds in the 25 s after it was ready, in one run on a loaded machine.

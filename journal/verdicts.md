@@ -10,7 +10,7 @@ the list of 0.3.0's promises, and the text in quotation marks is from that list 
 - **J3, a removal after an undeclared restore erases replay copies.** Fixed: [bug-move-erases-replay-copy.md](bug-move-erases-replay-copy.md), with the fixture `removal-after-undeclared-restore`. A revoked device still lost such a write, which [bug-revoked-device-loses-replay.md](bug-revoked-device-loses-replay.md) fixes, with the fixture `revoked-device-replays-lost-write` and the case `revoked-device-loses-replay`.
 - **J4, a resync without a token erases replay copies.** Fixed: [bug-tokenless-resync-erases-replay-copy.md](bug-tokenless-resync-erases-replay-copy.md), with the fixture `resync-without-states` and the case `tokenless-resync-erases-replay-copy`. Without a token, such a write still expires after 72 hours.
 - **J5, a restore loses writes that are neither archived nor on a tablet.** Impossible: a write that is in no archive, on no remaining disk and on no tablet exists nowhere. It is also outside B2, which covers "the crash of any minority of nodes", and R7 states it. A write whose release or discard was lost returns as held, because the restored state cannot tell that from an undecided one.
-- **J6, loss of a majority of a partition's disks.** Outside the promises for the lost writes: D2 covers "the loss, corruption or rollback of a minority of each partition's disks". The silent continuation is Fixed in part ([bug-majority-loss-breaks-revokes.md](bug-majority-loss-breaks-revokes.md), `LostHistoryTest`): another partition, a cursor or a backup that has seen a lost entry closes the cluster. Open while that other partition is unreachable: the leader serves after 3 s, and can acknowledge a revoke without effect (expected failure `LostHistoryTest.lossIsNotYetDetectedWhileThePeerIsUnreachable`). A loss that nobody else has seen cannot be detected, because the remaining disks equal those of a history without those writes.
+- **J6, loss of a majority of a partition's disks.** Outside the promises for the lost writes: D2 covers "the loss, corruption or rollback of a minority of each partition's disks". The silent continuation is Fixed in part ([bug-majority-loss-breaks-revokes.md](bug-majority-loss-breaks-revokes.md), `LostHistoryTest`): another partition, a cursor or a backup that has seen a lost entry closes the cluster. While that other partition is unreachable, a partition with a majority of empty disks does not serve, and no revoke of a membership or device is acknowledged without effect. Open for old disks, which equal those of an ordinary restart (expected failure `LostHistoryTest.rollbackIsNotYetDetectedWhileThePeerIsUnreachable`). A loss that nobody else has seen cannot be detected, because the remaining disks equal those of a history without those writes.
 - **J7, a browser evicts its store.** Impossible: an eviction deletes all storage of the origin, and only the browser can grant `persist()`, which the store requests. A closed page has no other place for a write, which is not yet acknowledged (B1). An open client stores its writes again: [bug-deleted-database-loses-queue.md](bug-deleted-database-loses-queue.md).
 - **J8, the controller loses changes.** Outside the promises: D2 covers only a minority of a group's disks, and this needs the rollback of a majority of the controller's. Nodes exit instead of answering wrongly. If the operator accepts the loss, a valid cursor of a lost team now closes the cluster instead of erasing the tablet's copy (`RestoreApiTest.cursorOfLostTeamClosesTheCluster`).
 
@@ -18,7 +18,7 @@ the list of 0.3.0's promises, and the text in quotation marks is from that list 
 
 - **J9, an undeclared restore serves purged data.** Fixed in part ([bug-undeclared-restore-serves-purged-data.md](bug-undeclared-restore-serves-purged-data.md), `RestoreApiTest`, `LostHistoryTest`, case `undeclared_restore_serves_purged_data`): files that were copied into a new directory or in place close the cluster before any tablet is served, and so does any signed lost cursor. Open for snapshots of block devices, until a tablet or backup that saw the lost history calls (expected failure `undetected_restore_serves_purged_data`). Such snapshots equal the disks after a power loss, so a fix needs state outside them or gives up D6, a promise of the manual.
 - **J10, a frozen node's kernel completes a page.** Fixed for a frozen node process ([bug-frozen-node-completes-page.md](bug-frozen-node-completes-page.md); case `frozen_node_completes_page`, `LeaseWatchdogTest`): a watchdog process resets each socket with unacknowledged record data when its lease ends, and I10 no longer exempts paused nodes. Open if the watchdog is frozen too, as in a paused container (expected failure `frozen_container_completes_page`).
-- **J11, resumed memory snapshots.** Fixed in part ([bug-resumed-memory-hides-lost-cursors.md](bug-resumed-memory-hides-lost-cursors.md), `CursorRulesTest`): a lost cursor is recognized, and closes the cluster, once the resumed clock is corrected. Open for a cursor whose index and time the leader has reused before that correction, and for reviews and export cursors; the expected failure is `CursorRulesTest.resumedMemoryIsNotYetDetectedIfTheClockIsNotCorrected`, and the README lists it.
+- **J11, resumed memory snapshots.** Fixed ([bug-resumed-memory-hides-lost-cursors.md](bug-resumed-memory-hides-lost-cursors.md), `CursorRulesTest`, `ExportTest`, `RestoreApiTest`): a fingerprint of the log exposes a lost cursor, review or export cursor, whatever the clock.
 - **J12, a restore undoes later purges and revokes.** Impossible: a call that completed after the copy or the backup's last heartbeat is in no restored byte, so a history with it and one without it restore to the same cluster. R6 promises only that "no purge or revocation in the backup is undone". The cluster stays closed until the operator opens it, though nothing checks that the calls were repeated, and `backup audit` lists the archived ones.
 - **J13, other gaps of the fence.** Fixed for a freeze between the lease check and the system call, and for a frozen node on a slow link (the same journal file; `LeaseWatchdogTest`). Open for the clients, and impossible for the sender, with a packet in the network, a proxy that has acknowledged the page, a machine suspended with both clocks, or unbounded clock rates: the cluster cannot tell those runs from one with a dead reader or holder, in which it must acknowledge (the arguments are in that file). A rule in the client libraries that confirms late pages could keep them off the screen in the last two cases and shorten a proxy's delay; it was designed but not built, so that part is Open. `frozen_container_completes_page` shows its kind; clock rates and proxies have no case.
 - **J14, `erased` beside an old disk.** Fixed: [bug-old-disk-status.md](bug-old-disk-status.md), [bug-old-disk-at-failover.md](bug-old-disk-at-failover.md) and [bug-old-disk-during-later-sweep.md](bug-old-disk-during-later-sweep.md), each with its test in `ErasureTest`. I11 now checks old disks once the faults have ended. The rest is impossible: before a node with an old disk has answered a check, the cluster's state is the same as with a current disk.
