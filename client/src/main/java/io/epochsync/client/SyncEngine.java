@@ -61,6 +61,7 @@ final class SyncEngine implements RequestLoop.Observer {
   private final TeamDirectory directory;
   private final OwnerProver ownerProver;
   private final StatusChecker statusChecker;
+  private final RemovalPuller removalPuller;
   private final Map<String, TeamPuller> pullers = new TreeMap<>();
   private final Map<String, TeamUploader> uploaders = new TreeMap<>();
   private final List<Sync> syncs = new ArrayList<>();
@@ -85,6 +86,7 @@ final class SyncEngine implements RequestLoop.Observer {
     directory = new TeamDirectory(context, this, this::handleTeamList);
     ownerProver = new OwnerProver(context, this, directory.getReplicas(NO_TEAM));
     statusChecker = new StatusChecker(context, this, directory.getReplicas(NO_TEAM), writeQueue);
+    removalPuller = new RemovalPuller(context, this, directory, pageProcessor);
     if (context.store.getMetadata().storeId() == null) {
       Random random = context.runtime.random();
       context.tryUpdate(
@@ -129,7 +131,8 @@ final class SyncEngine implements RequestLoop.Observer {
   CompletableFuture<Void> startSync(long timeoutMillis) {
     writeQueue.history.requireProbe();
     requiredDirectoryGeneration = ++context.generation;
-    Stream.of(directory, ownerProver, statusChecker).forEach(RequestLoop::endLongPause);
+    Stream.of(directory, ownerProver, statusChecker, removalPuller)
+        .forEach(RequestLoop::endLongPause);
     pullers.values().forEach(RequestLoop::endLongPause);
     uploaders.values().forEach(RequestLoop::endLongPause);
     Sync sync = new Sync(writeQueue.getLastSequence(), context.generation);
@@ -274,6 +277,7 @@ final class SyncEngine implements RequestLoop.Observer {
       }
     }
     ConnectionScheduler.startPulls(pullers.values(), context.isFollowing);
+    removalPuller.pollTeams(pullers);
     long settledGeneration = findOldestGeneration(puller -> puller.settledGeneration);
     long currentGeneration = findOldestGeneration(puller -> puller.currentGeneration);
     if (directory.settledGeneration > 0) {
@@ -377,6 +381,7 @@ final class SyncEngine implements RequestLoop.Observer {
   private void cancelRequests() {
     directory.cancel();
     ownerProver.cancel();
+    removalPuller.cancel();
     statusChecker.cancelAndReduceSize();
     pullers.values().forEach(RequestLoop::cancelAndReduceSize);
     uploaders.values().forEach(RequestLoop::cancelAndReduceSize);

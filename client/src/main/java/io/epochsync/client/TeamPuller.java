@@ -120,10 +120,14 @@ final class TeamPuller extends RequestLoop {
     }
   }
 
+  /** Returns whether a pull is due, but has no connection yet. */
+  boolean isWaitingForConnection() {
+    return isIdle() && isPullDue();
+  }
+
   /** Returns whether a pull is due that may bring removals, but has no connection yet. */
   boolean isWaitingForRemovals() {
-    return isIdle()
-        && isPullDue()
+    return isWaitingForConnection()
         && (!hasBacklog || context.getMonotonicMillis() - requestMillis >= pollIntervalMillis);
   }
 

@@ -8,6 +8,7 @@ import io.epochsync.protocol.Event;
 import io.epochsync.protocol.Operation;
 import io.epochsync.protocol.Page;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -52,6 +53,37 @@ final class ManyTeamsTest extends ScriptedClientTest {
     }
     assertThat(answeredTeams).hasSize(TEAM_COUNT + 1);
     assertThat(sync).isNotDone();
+  }
+
+  @Test
+  void getsRemovalWhileLargeChangesOccupyAllConnections() {
+    client.startFollowing();
+    transport.getOpen(TEAMS).fetchToken();
+    listManyTeams();
+    answerPolls(team -> createState(team, 1));
+    scheduler.advance(5100);
+    List<ManualTransport.Exchange> slowPulls = transport.listOpen(ANY_PULL);
+    assertThat(slowPulls).hasSize(7);
+
+    scheduler.advance(5000);
+    for (int pullCount = 0; pullCount <= TEAM_COUNT; pullCount++) {
+      List<ManualTransport.Exchange> pulls = new ArrayList<>(transport.listOpen(ANY_PULL));
+      assertThat(pulls).containsAll(slowPulls).hasSizeLessThanOrEqualTo(8);
+      pulls.removeAll(slowPulls);
+      for (ManualTransport.Exchange pull : pulls) {
+        assertThat(pull.fetchToken()).isNull();
+        if (getTeam(pull).equals("team-9") && !pull.getBody().contains("removed")) {
+          pull.respond(createPage("removed", createRemoval("team-9")));
+        } else {
+          pull.respond(401, "{'code':'unauthenticated'}");
+        }
+      }
+    }
+    scheduler.advance(0);
+
+    assertThat(client.listPatients("team-9")).isEmpty();
+    assertThat(transport.listOpen(ANY_PULL)).isEqualTo(slowPulls);
+    assertThat(problems).isEmpty();
   }
 
   @Test

@@ -1,0 +1,112 @@
+package io.epochsync.client;
+
+import io.epochsync.client.replica.PageOutcome;
+import io.epochsync.client.store.Identity;
+import io.epochsync.client.wire.Problem;
+import io.epochsync.protocol.Page;
+import io.epochsync.protocol.PullRequest;
+import java.util.Collections;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Pulls the removals of the teams that wait for a connection, because any other pull can get a
+ * large change. Its pulls have no token, so their responses have no data.
+ */
+final class RemovalPuller extends RequestLoop {
+  private static final long INTERVAL_MILLIS = 5000;
+  private static final int PAGE_BYTES = 16 << 10;
+
+  private final PageProcessor pageProcessor;
+  private final TeamDirectory directory;
+
+  /** The monotonic time at which the removals of each waiting team are pulled next. */
+  private final Map<String, Long> dueMillisByTeam = new TreeMap<>();
+
+  private String team = "";
+  private @Nullable String answeredCursor;
+  private long requestClockMillis;
+
+  RemovalPuller(
+      SyncContext context,
+      Observer observer,
+      TeamDirectory directory,
+      PageProcessor pageProcessor) {
+    super(context, observer, directory.getReplicas(""));
+    this.directory = directory;
+    this.pageProcessor = pageProcessor;
+  }
+
+  /** Updates which teams wait for a connection, and sends the pull that is due. */
+  void pollTeams(Map<String, TeamPuller> pullersByTeam) {
+    dueMillisByTeam.keySet().retainAll(pullersByTeam.keySet());
+    long dueMillis = context.getMonotonicMillis() + INTERVAL_MILLIS;
+    pullersByTeam.forEach(
+        (key, puller) -> {
+          if (puller.isWaitingForConnection()) {
+            dueMillisByTeam.putIfAbsent(key, dueMillis);
+          } else {
+            dueMillisByTeam.remove(key);
+          }
+        });
+    poll();
+  }
+
+  @Override
+  void sendIfNeeded() {
+    Identity owner = context.ownership.getOwner();
+    dueMillisByTeam.keySet().removeIf(waitingTeam -> context.store.getCursor(waitingTeam) == null);
+    if (owner == null || owner.device() == null || dueMillisByTeam.isEmpty()) {
+      return;
+    }
+    Map.Entry<String, Long> next =
+        Collections.min(dueMillisByTeam.entrySet(), Map.Entry.comparingByValue());
+    long nowMillis = context.getMonotonicMillis();
+    if (next.getValue() > nowMillis) {
+      pause(next.getValue() - nowMillis);
+      return;
+    }
+    if (!team.equals(next.getKey())) {
+      team = next.getKey();
+      route.recordSuccess();
+      route.updateReplicas(directory.getReplicas(team));
+    }
+    next.setValue(nowMillis + INTERVAL_MILLIS);
+    answeredCursor = context.store.getCursor(team);
+    requestClockMillis = context.offlineClock.getTimeMillis();
+    sendPull(new PullRequest(team, answeredCursor, false, PAGE_BYTES, 0, false), owner);
+  }
+
+  @Override
+  void handlePage(Page page) {
+    // Removals without a token do not make the team current.
+    Page removals = page.cursor() == null ? page : new Page(page.events(), page.cursor(), true);
+    if (pageProcessor.processPage(team, answeredCursor, removals, requestClockMillis)
+        instanceof PageOutcome.Applied) {
+      repeatPull();
+    }
+  }
+
+  @Override
+  void handleSuccess(String baseUrl, byte[] body) {
+    route.recordSuccess();
+  }
+
+  /** A 401 says that there is no removal. The team's own pull reports any other lasting refusal. */
+  @Override
+  void handleRefusal(String baseUrl, Problem problem) {
+    if (!problem.replicas().isEmpty()) {
+      repeatPull();
+    }
+    if (problem.isTransient()) {
+      super.handleRefusal(baseUrl, problem);
+    } else {
+      route.recordSuccess();
+    }
+  }
+
+  private void repeatPull() {
+    dueMillisByTeam.replace(team, Long.MIN_VALUE);
+  }
+}
