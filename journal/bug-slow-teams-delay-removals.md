@@ -7,4 +7,5 @@ Six teams got a change of 930 KB. The removal of a patient of the seventh took 5
 - **Fix.** A team that has waited 5 s for a connection pulls its removals on one further connection, and keeps its position in the queue. That pull has no token, so the server answers it with removals or 401, and never with data. It needs no change of the protocol.
 - **Rejected.** Aborting slow probes: without a stream, a slow response cannot be told from a busy node, and the delay would still grow with the number of teams.
 - **Test.** `network.test.js`, "gets a removal while slow teams have all connections", and `ManyTeamsTest.getsRemovalWhileLargeChangesOccupyAllConnections`.
+  On a real cluster with eight slow teams, the removal took 1.1 s in Java, where it had not arrived after 40 s, 1.4 s in Node.js and 3.2 s in Chromium.
 - **Cost.** One more connection, and a 401 for each waiting team every 5 s. A team's removals still wait for the page that this team is downloading.
