@@ -29,6 +29,7 @@ public final class RocksStoreProvider implements StoreProvider {
   private static final int MAX_OPEN_FILES = 4_096;
 
   private final Database database;
+  private final VolumeProbe volume;
   private final Map<Integer, RocksStore> stores = new HashMap<>();
 
   /** Held from a destroy to the removal of its marker, which a second destroy must not lose. */
@@ -36,6 +37,7 @@ public final class RocksStoreProvider implements StoreProvider {
 
   private RocksStoreProvider(Database database) {
     this.database = database;
+    volume = new VolumeProbe(database.getDirectory());
   }
 
   /**
@@ -106,6 +108,11 @@ public final class RocksStoreProvider implements StoreProvider {
   @Override
   public void deleteReplacedFiles() {
     database.deleteQuarantinedFiles();
+  }
+
+  @Override
+  public boolean isHung() {
+    return volume.isHung();
   }
 
   /** Reports the busy fraction of the machine's CPU, or a negative number if it is unknown. */

@@ -27,6 +27,11 @@ public interface StoreProvider extends AutoCloseable {
   /** Deletes the files of damaged stores that were kept when empty ones replaced them. */
   default void deleteReplacedFiles() {}
 
+  /** Returns whether the stores' volume has stopped responding. It never blocks; poll it. */
+  default boolean isHung() {
+    return false;
+  }
+
   /** Releases the files. Batches written after the last {@link Store#sync} can be lost. */
   @Override
   void close();

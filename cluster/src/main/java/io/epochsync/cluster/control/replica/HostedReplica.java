@@ -261,6 +261,7 @@ final class HostedReplica implements ReplicaListener {
             host,
             raft,
             data,
+            storage,
             new LoadMeter(context.config().loadWindowMillis(), loop.getMonotonicMillis()));
     data.start(raft);
     return completedFuture(null);

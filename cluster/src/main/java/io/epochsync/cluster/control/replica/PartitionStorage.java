@@ -27,6 +27,11 @@ public record PartitionStorage(
   }
 
   @Override
+  public boolean isHung() {
+    return stores.isHung();
+  }
+
+  @Override
   public CompletableFuture<Void> deleteState() {
     return runBlockingJob(
             () -> {

@@ -18,6 +18,11 @@ public interface ReplicaStorage {
     return CompletableFuture.failedFuture(divergence);
   }
 
+  /** Returns whether the state's volume has stopped responding. */
+  default boolean isHung() {
+    return false;
+  }
+
   /** Deletes the state durably. The replica must be closed. */
   CompletableFuture<Void> deleteState();
 }

@@ -19,13 +19,20 @@ final class RunningReplica {
   private final RaftHost host;
   private final RaftReplica raft;
   private final DataPlane.Replica data;
+  private final ReplicaStorage storage;
   private final LoadMeter loadMeter;
   private CompletableFuture<Void> membershipChange = completedFuture(null);
   private int reportedTerm = -1;
   private long replayEndIndex;
   private boolean hasReplayedLog;
 
-  RunningReplica(RaftHost host, RaftReplica raft, DataPlane.Replica data, LoadMeter loadMeter) {
+  RunningReplica(
+      RaftHost host,
+      RaftReplica raft,
+      DataPlane.Replica data,
+      ReplicaStorage storage,
+      LoadMeter loadMeter) {
+    this.storage = storage;
     this.host = host;
     this.raft = raft;
     this.data = data;
@@ -70,6 +77,9 @@ final class RunningReplica {
     }
     if (host.isLogHung()) {
       return "waiting for a write to the node's log, whose disk does not respond";
+    }
+    if (storage.isHung()) {
+      return "waiting for the node's store, whose disk does not respond";
     }
     if (host.isMissingEntries()) {
       return "waiting for free disk space, without which the node gets no log entries";
