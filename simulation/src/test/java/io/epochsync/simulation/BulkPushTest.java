@@ -3,11 +3,13 @@ package io.epochsync.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochsync.client.Edit;
+import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.simulated.SimulatedNetwork;
 import io.epochsync.protocol.Mutation;
 import io.epochsync.protocol.MutationResult;
 import io.epochsync.protocol.Operation;
 import io.epochsync.protocol.Operations;
+import io.epochsync.simulation.cluster.SimulatedNode;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -39,6 +41,7 @@ final class BulkPushTest {
   @Test
   void pushesWhoseCallersHaveGoneAreCanceled() {
     Scenario scenario = createScenarioWithSlowNetwork();
+    setFollowerLogsSuspended(scenario, true);
     long closeMillis = scenario.scheduler.getTimeMillis() + 500;
     for (int index = 0; index < PUSH_COUNT; index++) {
       var _ =
@@ -48,14 +51,31 @@ final class BulkPushTest {
               createMutations("p" + index),
               () -> scenario.scheduler.getTimeMillis() > closeMillis);
     }
-    scenario.scheduler.runFor(18_000);
+    // The leader needs about 4 s to learn that a caller has gone, so nothing commits before that.
+    scenario.scheduler.runFor(6_000);
+    setFollowerLogsSuspended(scenario, false);
+    scenario.scheduler.runFor(12_000);
 
-    assertThat(
-            scenario.awaitResult(
-                scenario.cluster.pushMutations(
-                    scenario.otherNode, Scenario.NURSE, createMutations("p" + (PUSH_COUNT - 1)))))
-        .allMatch(result -> result.status() == MutationResult.Status.APPLIED)
-        .noneMatch(MutationResult::duplicate);
+    // The network reorders the pushes, so any of them can have started first.
+    scenario.cluster.getNetwork().setConditions(SimulatedNetwork.Conditions.RELIABLE);
+    int startedCount = 0;
+    for (int index = 0; index < PUSH_COUNT; index++) {
+      List<MutationResult> results =
+          scenario.awaitResult(
+              scenario.cluster.pushMutations(
+                  scenario.otherNode, Scenario.NURSE, createMutations("p" + index)));
+      assertThat(results).allMatch(result -> result.status() == MutationResult.Status.APPLIED);
+      startedCount += results.stream().anyMatch(MutationResult::duplicate) ? 1 : 0;
+    }
+    assertThat(startedCount).isLessThanOrEqualTo(PUSH_COUNT / 5);
+  }
+
+  private static void setFollowerLogsSuspended(Scenario scenario, boolean isSuspended) {
+    for (SimulatedNode node : scenario.cluster.getNodes()) {
+      if (node != scenario.leader) {
+        node.getMachine().getLoop().setJobsSuspended(EventLoop.Priority.LOG_WRITE, isSuspended);
+      }
+    }
   }
 
   private static Scenario createScenarioWithSlowNetwork() {
