@@ -8,5 +8,5 @@ Found by reading (J36), and reproduced by a developer (a model). After 7 minutes
   at half of that, so single calls continue. Only entries advance the ledger's clock, so the leader logs empty ones meanwhile.
 - **Rejected.** Dropping keys earlier, because a repeat would then take effect twice. Paging the ledger, which changes the store's format.
 - **Test.** `CallKeyLimitTest`.
-- **Cost.** With the smallest heap, about 500,000 keys fit. Beyond that, calls with a new key, revokes too, wait until keys expire. A leader
+- **Cost.** With the smallest heap, about 500,000 keys fit. Beyond that, calls with a new key wait until keys expire; [a later fix](bug-unexpired-key-dropped.md) reserves a quarter for removals. A leader
   judges by its own heap.

@@ -1,11 +1,15 @@
-# J46: the repeat of a call takes effect again after its unexpired key was dropped
+# J46: the repeat of a call took effect again after its unexpired key was dropped
 
-Open. The manual stated the limits, and an independent reviewer (a model) pointed out that they break B8: the repeat of a grant can undo a later revoke.
+The manual stated the limits, and an independent reviewer (a model) pointed out that they break B8: the repeat of a grant could undo a later revoke.
 
-- **Cause.** `CallLedger` drops the entry whose retention ends first above 50,000 keys in a partition or 5,000 results of a target. `RecentCalls` keeps the last 256 cluster calls, whatever their age.
-  A repeat is still refused after its `Request-Expires`, and ignored if its `sourceVersion` is outdated.
-- **Attempts.** None. A refusal at the limits was rejected because it would also refuse revokes, but it need not apply to them.
-- **Left to try.** Refuse new calls with 503 at each limit, as [`CallKeyLimit`](bug-idempotency-keys-fill-heap.md) does for the heap, and reserve a share for revokes and purges.
-  The leader can decide that before it logs the call. `RecentCalls` would also need a retention time for each call.
-- **Test.** `AdminCallTest.repeatIsNotYetRecognizedAboveTheLimitOfItsTarget` in `core` expects the failure: a repeated grant has no effect after 4,999 revokes, and restores the access after 5,000.
-  The other two limits have no such test.
+- **Cause.** `CallLedger` dropped the entry whose retention ended first above 50,000 keys in a partition or 5,000 results of a target. `RecentCalls` kept the last 256 cluster calls, whatever their age.
+- **Fix.** Nothing is dropped early from feature level 4 on, and a leader refuses what does not fit before it logs it.
+  - A partition's keys are limited only by [the heap](bug-idempotency-keys-fill-heap.md), of which a quarter is now left for revokes, suspensions and purges.
+  - A target takes 6,000 calls, and 1,000 more that only remove access or data. The leader logs empty entries until they expire, because only entries advance the ledger's clock.
+  - The controller takes 1,024 calls, and 256 more declarations. `CallRetention` expires them on its leader's monotonic clock, and a new leader starts each retention again.
+- **Side effect.** An import stored a result for each line, so one with over 6,000 lines for one patient would have got 503 at every repeat. The result of the patient's last line now stands for its skipped ones.
+- **Cost.** 503 at these limits, for 15 minutes with the CLI's expiry and for a day at most. The smallest heap takes 402,654 keys of other calls than removals. `RecentCalls` has a new encoding. Speed was not measured.
+- **Check.** One node with one partition and 384 MiB refused none of five keyed imports of 20,000 patients, 60,000 keyed reassignments in 45 s, and a batch of 2,000 purges, and still knew its first key.
+  When it was then filled until grants got 503, single and batched revokes, suspensions and purges succeeded.
+- **Tests.** `ledgerDropsNoUnexpiredKey` and `repeatIsRecognizedAfterAnyNumberOfCallsOnItsTarget` in the `AdminCallTest` of `core`, `importHasMoreLinesForOnePatientThanItStoresResults` in that of `server`,
+  `CallKeyLimitTest`, and `ControllerTest.callsAboveTheLimitAreRefusedUntilKeysExpireAndDropNoKey`.

@@ -59,7 +59,7 @@ the list of 0.3.0's promises, and the text in quotation marks is from that list 
 ## Security
 
 - **J45, a suspended administrator's cluster calls.** Fixed: [bug-suspended-during-failover.md](bug-suspended-during-failover.md) and [bug-restored-suspension-not-shared.md](bug-restored-suspension-not-shared.md). The rest is impossible: a node that reaches no replica with the suspension has the same state as the survivor of a real loss, which an operator must be able to repair.
-- **J46, a delayed call undoes a revoke.** Impossible without a key, an expiry or a version: a delayed grant has the same bytes as a new one. The early removal of keys above 50,000 in a partition, 5,000 results of a target or 256 cluster calls is Open: [bug-unexpired-key-dropped.md](bug-unexpired-key-dropped.md), with the expected failure `AdminCallTest.repeatIsNotYetRecognizedAboveTheLimitOfItsTarget`.
+- **J46, a delayed call undoes a revoke.** Impossible without a key, an expiry or a version: a delayed grant has the same bytes as a new one. The early removal of keys above 50,000 in a partition, 5,000 results of a target or 256 cluster calls is fixed: [bug-unexpired-key-dropped.md](bug-unexpired-key-dropped.md).
 - **J47, a chosen device claim.** Outside the promises. A7 accepts what the identity provider signs, so a claim that the user chooses has the same bytes as a true one. `user suspend` ends that user's access on every device.
 - **J48, any certificate of the authority is a node.** Outside the promises. A9 is "Peers need a certificate of the cluster's authority and the same cluster ID", and docs/guarantees.md excludes "a malicious node".
 - **J49, reviewers' tokens and withdrawn keys.** Fixed for reviewers' tokens, which read a team's charts after the revoke of the membership (B8): [bug-review-token-outlives-revoke.md](bug-review-token-outlives-revoke.md). Withdrawn keys are outside the promises: A8 refuses a key "after the next fetch"; a fetch that never ended is [fixed](bug-jwks-slow-response.md).

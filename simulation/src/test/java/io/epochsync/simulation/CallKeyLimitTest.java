@@ -1,10 +1,13 @@
 package io.epochsync.simulation;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochsync.cluster.api.AdminCall;
 import io.epochsync.cluster.api.AdminService;
+import io.epochsync.core.directory.AccessOutcome.Status;
+import io.epochsync.core.directory.CallLedger;
 import io.epochsync.simulation.cluster.ClusterShape;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -41,6 +44,44 @@ final class CallKeyLimitTest {
 
     scenario.scheduler.runFor(16 * 60_000);
     assertThatNoException().isThrownBy(() -> scenario.awaitResult(reserveKey(excess)));
+  }
+
+  @Test
+  void removalsHaveAReserveOfKeys() {
+    for (int index = 0; index < 5_300; index++) {
+      scenario.awaitResult(reserveKey(createCall("call" + index)).exceptionally(_ -> null));
+    }
+    AdminService service = scenario.leader.getProcess().getAdminService();
+
+    assertThatThrownBy(() -> scenario.awaitResult(reserveKey(createCall("grant"))))
+        .hasMessageContaining(REFUSAL);
+    scenario.awaitResult(reserveKey(createCall("revoke").markRemoval()));
+    scenario.awaitResult(
+        service.revokeDevice(createCall("batch").createPart(0).markRemoval(), "other", "tablet"));
+  }
+
+  @Test
+  void fullTargetRefusesGrantsUntilResultsExpireWhileRepeatsAndRevokesContinue() {
+    for (int index = 0; index < CallLedger.MAX_TARGET_OPERATIONS; index++) {
+      setMembership("grant" + index, true);
+    }
+
+    assertThatThrownBy(() -> setMembership("excess", true))
+        .hasMessageContaining("6000 recent calls");
+    assertThat(setMembership("revoke", false)).isEqualTo(Status.CHANGED);
+    assertThat(setMembership("grant0", true)).isEqualTo(Status.CHANGED);
+    assertThat(setMembership("second revoke", false)).isEqualTo(Status.UNCHANGED);
+
+    scenario.scheduler.runFor(16 * 60_000);
+    assertThat(setMembership("excess", true)).isEqualTo(Status.CHANGED);
+  }
+
+  private Status setMembership(String key, boolean isMember) {
+    AdminService service = scenario.leader.getProcess().getAdminService();
+    return scenario
+        .awaitResult(service.setMembership(createCall(key), "north", "other", isMember, null))
+        .outcome()
+        .status();
   }
 
   private CompletableFuture<Void> reserveKey(AdminCall call) {

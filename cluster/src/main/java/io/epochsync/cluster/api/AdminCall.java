@@ -16,13 +16,15 @@ import org.jspecify.annotations.Nullable;
  * @param expiresAtMillis the time on this node's wall clock from which the call must not start
  * @param isAbandoned whether the caller may have stopped waiting, or its token has expired. Any
  *     thread may call it.
+ * @param isRemoval whether the call revokes, suspends or purges
  */
 public record AdminCall(
     String actor,
     @Nullable String key,
     long fingerprint,
     long expiresAtMillis,
-    BooleanSupplier isAbandoned) {
+    BooleanSupplier isAbandoned,
+    boolean isRemoval) {
   public static final long NO_EXPIRY = Long.MAX_VALUE;
   public static final long MAX_KEY_RETENTION_MILLIS = Duration.ofDays(1).toMillis();
 
@@ -30,6 +32,34 @@ public record AdminCall(
   private static final long KEYLESS_RETENTION_MILLIS = 30_000;
 
   private static final long MIN_KEY_RETENTION_MILLIS = Duration.ofMinutes(15).toMillis();
+
+  /** The share of a partition's idempotency keys up to which a call may add one. */
+  public enum KeyShare {
+    /** A batch has thousands of parts, which must leave space for single calls. */
+    PART(4),
+    CALL(6),
+    REMOVAL_PART(7),
+    REMOVAL(8);
+
+    private final int eighths;
+
+    KeyShare(int eighths) {
+      this.eighths = eighths;
+    }
+
+    public long getLimit(long totalCount) {
+      return totalCount * eighths / 8;
+    }
+  }
+
+  public AdminCall(
+      String actor,
+      @Nullable String key,
+      long fingerprint,
+      long expiresAtMillis,
+      BooleanSupplier isAbandoned) {
+    this(actor, key, fingerprint, expiresAtMillis, isAbandoned, false);
+  }
 
   /** Returns a call without a key or an expiry time. */
   public static AdminCall of(String actor) {
@@ -52,9 +82,15 @@ public record AdminCall(
         : new AdminCall(actor, key + " prediction", fingerprint, expiresAtMillis, isAbandoned);
   }
 
-  /** Returns whether the call has a key from {@link #createPart}. */
-  public boolean isPart() {
-    return key != null && key.contains("/");
+  public AdminCall markRemoval() {
+    return new AdminCall(actor, key, fingerprint, expiresAtMillis, isAbandoned, true);
+  }
+
+  public KeyShare getKeyShare() {
+    if (key != null && key.contains("/")) {
+      return isRemoval ? KeyShare.REMOVAL_PART : KeyShare.PART;
+    }
+    return isRemoval ? KeyShare.REMOVAL : KeyShare.CALL;
   }
 
   /** Returns a hash of the actor and the key, or a random number if there is no key. */

@@ -1,5 +1,7 @@
 package io.epochsync.core.directory;
 
+import io.epochsync.core.model.FeatureLevel;
+import io.epochsync.core.model.Lists;
 import io.epochsync.core.model.RecordCodec;
 import io.epochsync.core.store.ChangeTracker;
 import io.epochsync.core.store.Checkpoint;
@@ -11,10 +13,12 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeSet;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,14 +27,21 @@ import org.jspecify.annotations.Nullable;
  * thousands, are in the paged entries of their targets. Owned by the state thread.
  *
  * <p>Retention is measured on the ledger's own clock. That clock adds up the intervals between log
- * entries and limits each, so that a jump of a leader's clock removes no call early.
+ * entries and limits each, so that a jump of a leader's clock removes no call early. Nor does a
+ * limit: a leader refuses the calls that do not fit.
  */
 public final class CallLedger extends Persistent {
-  /** Above this count, the call whose retention ends first is removed. */
-  static final int MAX_CALL_COUNT = 50_000;
+  /** Before feature level 4, the call whose retention ends first is removed above this count. */
+  static final int LEGACY_CALL_COUNT = 50_000;
 
-  /** The same for the operations of one target. All calls of a batch fit. */
-  static final int MAX_TARGET_OPERATIONS = 5_000;
+  /** The same for the operations of one target. */
+  static final int LEGACY_TARGET_OPERATIONS = 5_000;
+
+  /** A leader adds no operation to a target that has this many. All calls of a batch fit. */
+  public static final int MAX_TARGET_OPERATIONS = 6_000;
+
+  /** The additional operations of a target that fit if they only remove access or data. */
+  static final int RESERVED_TARGET_OPERATIONS = 1_000;
 
   static final long MAX_CLOCK_STEP_MILLIS = 10_000;
 
@@ -39,6 +50,7 @@ public final class CallLedger extends Persistent {
   private static final RecordCodec<Head> HEAD_CODEC = RecordCodec.of(Head.class);
 
   private final ChangeTracker changes;
+  private final IntSupplier featureLevel;
   private final Map<Long, Call> callsById = new HashMap<>();
   private final NavigableSet<Call> callsByRetention =
       new TreeSet<>(
@@ -63,8 +75,13 @@ public final class CallLedger extends Persistent {
 
   private record Head(long clockMillis, long lastEntryMillis, long operationsExpiryMillis) {}
 
-  CallLedger(ChangeTracker changes) {
+  CallLedger(ChangeTracker changes, IntSupplier featureLevel) {
+    this.featureLevel = featureLevel;
     this.changes = changes;
+  }
+
+  public long getClockMillis() {
+    return clockMillis;
   }
 
   public int getCallCount() {
@@ -84,7 +101,9 @@ public final class CallLedger extends Persistent {
     if (known.fingerprint != fingerprint) {
       return known;
     }
-    if (callsById.size() == MAX_CALL_COUNT && !callsById.containsKey(id)) {
+    if (dropsUnexpiredCalls()
+        && callsById.size() == LEGACY_CALL_COUNT
+        && !callsById.containsKey(id)) {
       removeFirstCall();
     }
     Call call =
@@ -120,6 +139,25 @@ public final class CallLedger extends Persistent {
       }
     }
     return null;
+  }
+
+  /**
+   * Returns null if {@code request} fits {@code entry}, and otherwise when its last operation
+   * expires.
+   */
+  @Nullable Long findSpaceMillis(DirectoryEntry entry, AccessRequest request) {
+    int limit =
+        MAX_TARGET_OPERATIONS
+            + (isRemoval(entry, request.operation()) ? RESERVED_TARGET_OPERATIONS : 0);
+    if (entry.operations.size() < limit || findOperation(entry, request.id()) != null) {
+      return null;
+    }
+    LongSummaryStatistics retentions =
+        entry.operations.stream()
+            .filter(this::isRetained)
+            .mapToLong(Operation::retainedUntilMillis)
+            .summaryStatistics();
+    return retentions.getCount() < limit ? null : retentions.getMax();
   }
 
   /** Adds an operation or extends its retention, and returns it. */
@@ -173,6 +211,26 @@ public final class CallLedger extends Persistent {
         new Head(clockMillis, lastEntryMillis, operationsExpiryMillis));
   }
 
+  private static boolean isRemoval(DirectoryEntry entry, AccessOperation operation) {
+    return switch (operation.getOriginal()) {
+      case AccessOperation.SetMembership membership -> !membership.isMember();
+      case AccessOperation.SetSuspension suspension -> suspension.isSuspended();
+      case AccessOperation.AssignPatient assign ->
+          entry.patient != null
+              && Lists.subtract(assign.teams(), entry.patient.assignment().teams()).isEmpty()
+              && !assign.teams().containsAll(entry.patient.assignment().teams());
+      case AccessOperation.RevokeDevice _,
+          AccessOperation.RevokeSharedDevice _,
+          AccessOperation.PurgePatient _ ->
+          true;
+      default -> false;
+    };
+  }
+
+  private boolean dropsUnexpiredCalls() {
+    return featureLevel.getAsInt() < FeatureLevel.ATOMIC_CALLS;
+  }
+
   private boolean isRetained(Operation operation) {
     return operation.retainedUntilMillis >= clockMillis;
   }
@@ -180,7 +238,7 @@ public final class CallLedger extends Persistent {
   private void saveOperation(DirectoryEntry entry, Operation operation) {
     List<Operation> operations = new ArrayList<>(entry.operations);
     operations.removeIf(other -> other.id == operation.id || !isRetained(other));
-    if (operations.size() == MAX_TARGET_OPERATIONS) {
+    if (dropsUnexpiredCalls() && operations.size() == LEGACY_TARGET_OPERATIONS) {
       operations.remove(
           Collections.min(operations, Comparator.comparingLong(Operation::retainedUntilMillis)));
     }

@@ -109,7 +109,7 @@ public final class Directory {
     this.auditLog = auditLog;
     this.featureLevel = featureLevel;
     purges = new PurgeLedger(store);
-    calls = new CallLedger(changes);
+    calls = new CallLedger(changes, featureLevel);
     rules =
         new AccessRules(
             partition, partitionCount, sender, purges::containsPurge, revokedDevices, featureLevel);
@@ -262,6 +262,15 @@ public final class Directory {
     DirectoryEntry entry = findEntry(target);
     CallLedger.Operation operation = entry == null ? null : calls.findOperation(entry, requestId);
     return operation == null ? null : operation.result();
+  }
+
+  /**
+   * Returns null if the result of {@code request} fits, or else a time on the ledger's clock after
+   * which it does.
+   */
+  public @Nullable Long findSpaceMillis(Target target, AccessRequest request) {
+    DirectoryEntry entry = findEntry(target);
+    return entry == null ? null : calls.findSpaceMillis(entry, request);
   }
 
   public CallLedger getCallLedger() {

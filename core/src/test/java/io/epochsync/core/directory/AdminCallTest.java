@@ -4,7 +4,6 @@ import static io.epochsync.core.testing.TestCluster.NORTH;
 import static io.epochsync.core.testing.TestCluster.NURSE;
 import static io.epochsync.core.testing.TestCluster.SOUTH;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochsync.core.command.Authority;
 import io.epochsync.core.command.Command;
@@ -62,13 +61,13 @@ final class AdminCallTest {
   }
 
   @Test
-  void ledgerKeepsTheFirstRequestOfAKeyAndIsBounded() {
-    CallLedger ledger = new CallLedger(new ChangeTracker());
+  void ledgerKeepsTheFirstRequestOfAKeyAndIsBoundedAtLevel3() {
+    CallLedger ledger = new CallLedger(new ChangeTracker(), () -> FeatureLevel.DEPENDENT_WRITES);
     ledger.recordCall(0, 7, 1L, 10);
     assertThat(ledger.recordCall(0, 8, null, 10).fingerprint()).isEqualTo(7);
     assertThat(ledger.recordCall(0, 7, 2L, 10).value()).isEqualTo(1);
 
-    for (int id = 1; id <= CallLedger.MAX_CALL_COUNT; id++) {
+    for (int id = 1; id <= CallLedger.LEGACY_CALL_COUNT; id++) {
       ledger.recordCall(id, 0, null, 5);
     }
     assertThat(ledger.findCall(0)).isNotNull();
@@ -76,10 +75,10 @@ final class AdminCallTest {
   }
 
   @Test
-  void operationsOfATargetAreBounded() {
-    CallLedger ledger = new CallLedger(new ChangeTracker());
+  void operationsOfATargetAreBoundedAtLevel3() {
+    CallLedger ledger = new CallLedger(new ChangeTracker(), () -> FeatureLevel.DEPENDENT_WRITES);
     DirectoryEntry entry = new DirectoryEntry(USER);
-    for (int id = 0; id <= CallLedger.MAX_TARGET_OPERATIONS; id++) {
+    for (int id = 0; id <= CallLedger.LEGACY_TARGET_OPERATIONS; id++) {
       ledger.recordOperation(entry, id, id == 0 ? 10 : 5);
     }
     assertThat(ledger.findOperation(entry, 0)).isNotNull();
@@ -87,14 +86,20 @@ final class AdminCallTest {
     assertThat(ledger.findOperation(entry, 2)).isNotNull();
   }
 
-  /** Expected to fail: see the known issues in the README. */
   @Test
-  void repeatIsNotYetRecognizedAboveTheLimitOfItsTarget() {
-    assertRepeatedGrantHasNoEffect(CallLedger.MAX_TARGET_OPERATIONS - 1);
+  void ledgerDropsNoUnexpiredKey() {
+    CallLedger ledger = new CallLedger(new ChangeTracker(), () -> FeatureLevel.LATEST);
+    for (int id = 0; id <= CallLedger.LEGACY_CALL_COUNT; id++) {
+      ledger.recordCall(id, 0, null, 5);
+    }
 
-    assertThatThrownBy(() -> assertRepeatedGrantHasNoEffect(CallLedger.MAX_TARGET_OPERATIONS))
-        .isInstanceOf(AssertionError.class)
-        .hasMessageContaining("denial after the repeated grant");
+    assertThat(ledger.getCallCount()).isEqualTo(CallLedger.LEGACY_CALL_COUNT + 1);
+  }
+
+  @Test
+  void repeatIsRecognizedAfterAnyNumberOfCallsOnItsTarget() {
+    assertRepeatedGrantHasNoEffect(
+        CallLedger.MAX_TARGET_OPERATIONS + CallLedger.RESERVED_TARGET_OPERATIONS);
   }
 
   @Test

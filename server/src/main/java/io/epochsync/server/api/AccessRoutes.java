@@ -41,21 +41,25 @@ final class AccessRoutes {
             request -> setMembership(request, true),
             Permission.ACCESS),
         Route.create(
-            "DELETE /v1/admin/teams/{team}/members/{user}",
-            request -> setMembership(request, false),
-            Permission.ACCESS),
+                "DELETE /v1/admin/teams/{team}/members/{user}",
+                request -> setMembership(request, false),
+                Permission.ACCESS)
+            .withOptions(Route.Option.IS_REMOVAL),
         Route.create(
-            "DELETE /v1/admin/users/{user}/devices/{device}",
-            request -> revokeDevice(request, request.getPathParameter("user")),
-            Permission.ACCESS),
+                "DELETE /v1/admin/users/{user}/devices/{device}",
+                request -> revokeDevice(request, request.getPathParameter("user")),
+                Permission.ACCESS)
+            .withOptions(Route.Option.IS_REMOVAL),
         Route.create(
-            "DELETE /v1/admin/devices/{device}",
-            request -> revokeDevice(request, null),
-            Permission.ACCESS),
+                "DELETE /v1/admin/devices/{device}",
+                request -> revokeDevice(request, null),
+                Permission.ACCESS)
+            .withOptions(Route.Option.IS_REMOVAL),
         Route.create(
-            "PUT /v1/admin/users/{user}/suspension",
-            request -> setSuspension(request, true),
-            Permission.ACCESS),
+                "PUT /v1/admin/users/{user}/suspension",
+                request -> setSuspension(request, true),
+                Permission.ACCESS)
+            .withOptions(Route.Option.IS_REMOVAL),
         Route.create(
             "DELETE /v1/admin/users/{user}/suspension",
             request -> setSuspension(request, false),
@@ -70,7 +74,8 @@ final class AccessRoutes {
             Permission.LEGAL_HOLD),
         Route.create(
             "PUT /v1/admin/patients/{patient}/teams", this::assignPatient, Permission.ACCESS),
-        Route.create("POST /v1/admin/purges", this::purgeData, Permission.PURGE),
+        Route.create("POST /v1/admin/purges", this::purgeData, Permission.PURGE)
+            .withOptions(Route.Option.IS_REMOVAL),
         Route.create("POST /v1/admin/purges/dry-run", this::previewPurge, Permission.PURGE)
             .withOptions(Route.Option.IS_READ_ONLY));
   }
@@ -141,7 +146,7 @@ final class AccessRoutes {
     request.parseBody();
     return service
         .get()
-        .revokeDevice(request.getCall(), user, request.getPathParameter("device"))
+        .revokeDevice(request.getCall().markRemoval(), user, request.getPathParameter("device"))
         .thenApply(
             result ->
                 Response.createDocument(

@@ -58,10 +58,13 @@ public final class ApiRoutes {
 
   /** The controller stores the keys of cluster calls, which must work without the partitions. */
   private static Route addKeyReservation(Route route, Services services, Executor workers) {
-    if (!route.isAdminChange() || route.segments().contains("cluster")) {
+    if (!route.isAdminChange()
+        || route.segments().contains("cluster")
+        || route.options().contains(Route.Option.RESERVES_KEY)) {
       return route;
     }
     Route.Handler handler = (Route.Handler) route.action();
+    boolean isRemoval = route.options().contains(Route.Option.IS_REMOVAL);
     return route.withHandler(
         request ->
             request.getCall().key() == null
@@ -69,7 +72,7 @@ public final class ApiRoutes {
                 : services
                     .admin()
                     .get()
-                    .reserveKey(request.getCall())
+                    .reserveKey(isRemoval ? request.getCall().markRemoval() : request.getCall())
                     .thenComposeAsync(
                         _ -> handler.handleRequest(request),
                         request.hasSmallBody() ? Runnable::run : workers));

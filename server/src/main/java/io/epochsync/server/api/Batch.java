@@ -5,6 +5,7 @@ import static java.net.HttpURLConnection.HTTP_OK;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.epochsync.cluster.api.AdminCall;
 import io.epochsync.cluster.api.AdminService;
 import io.epochsync.core.directory.Target;
 import io.epochsync.protocol.ApiException;
@@ -69,13 +70,14 @@ final class Batch {
       List<Route> permittedRoutes, Supplier<AdminService> service, Executor workers) {
     Router router = new Router(permittedRoutes);
     return Route.create(
-        "POST /v1/admin/batch",
-        request -> runBatch(request, router, service, workers),
-        Permission.ACCESS,
-        Permission.PURGE,
-        Permission.LEGAL_HOLD,
-        Permission.WRITE,
-        Permission.REVIEW);
+            "POST /v1/admin/batch",
+            request -> runBatch(request, router, service, workers),
+            Permission.ACCESS,
+            Permission.PURGE,
+            Permission.LEGAL_HOLD,
+            Permission.WRITE,
+            Permission.REVIEW)
+        .withOptions(Route.Option.RESERVES_KEY);
   }
 
   private static CompletableFuture<Response> runBatch(
@@ -117,9 +119,22 @@ final class Batch {
     }
     List<Queue<Call>> sequences = batch.sortSequences();
     return batch
-        .runSequences(batch.teamCreations)
+        .reserveKey(request.getCall())
+        .thenComposeAsync(_ -> batch.runSequences(batch.teamCreations), workers)
         .thenComposeAsync(_ -> batch.runSequences(sequences), workers)
         .thenApplyAsync(_ -> batch.encodeResponses(requireNonNull(request.principal())), workers);
+  }
+
+  private CompletableFuture<Void> reserveKey(AdminCall batchCall) {
+    if (batchCall.key() == null) {
+      return CompletableFuture.allOf();
+    }
+    boolean hasRemoval =
+        callsByTarget.values().stream()
+            .flatMap(Queue::stream)
+            .anyMatch(
+                call -> call.request.match().route().options().contains(Route.Option.IS_REMOVAL));
+    return service.reserveKey(hasRemoval ? batchCall.markRemoval() : batchCall);
   }
 
   private void addCall(Call call) {

@@ -39,7 +39,11 @@ public record Route(
     /** A page of any origin may read the response. */
     ALLOWS_ANY_ORIGIN,
     /** The call changes nothing, although its method is not GET. */
-    IS_READ_ONLY
+    IS_READ_ONLY,
+    /** The call revokes, suspends or purges, so its idempotency key may use the reserve. */
+    IS_REMOVAL,
+    /** The handler reserves the idempotency key. */
+    RESERVES_KEY
   }
 
   /** What answers a request. It must not block, and may throw {@link ApiException}. */

@@ -2,6 +2,7 @@ package io.epochsync.server.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochsync.core.directory.CallLedger;
 import io.epochsync.protocol.Limits;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
@@ -14,6 +15,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The headers and results of administrators' calls, on a real node. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -222,6 +225,17 @@ class AdminCallTest {
     assertThat(sendCall("POST import", body)).contains("'changed':false", "'existing':3");
     assertThat(sendCall("GET patients/empty", "")).contains(largeNote);
     assertThat(sendCall("GET patients/deleted", "")).contains("'records':[]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", ",'records':[{'record':'chart','fields':{}}]"})
+  void importHasMoreLinesForOnePatientThanItStoresResults(String records) throws Exception {
+    int lineCount = CallLedger.MAX_TARGET_OPERATIONS + 3_000;
+    String body = ("{'patient':'repeated','teams':['north']" + records + "}\n").repeat(lineCount);
+    node.createTeam("north", "nurse", "repeated", "text");
+
+    assertThat(sendWithKey("lines" + records.length(), "POST import", body))
+        .contains("'existing':" + lineCount);
   }
 
   private String sendWithKey(String key, String methodAndPath, String body) throws Exception {

@@ -1,5 +1,6 @@
 package io.epochsync.cluster.data.replica;
 
+import io.epochsync.cluster.api.AdminCall.KeyShare;
 import io.epochsync.cluster.data.DataPlaneConfig;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.core.command.Command;
@@ -7,11 +8,13 @@ import io.epochsync.core.directory.CallLedger;
 import io.epochsync.core.model.PartitionTable;
 import io.epochsync.protocol.ApiException;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Refuses new idempotency keys while those of a leader's partition have their share of the heap.
- * Every replica keeps them in memory, and none may drop one early. Owned by the event loop.
+ * Refuses new idempotency keys while those of a leader's partition have their share of the heap,
+ * and new calls on a target that has too many results. No replica may drop either early. Owned by
+ * the event loop.
  */
 final class CallKeyLimit {
   /** The part of the pool that the keys of a shard may have, in the heap outside the pool. */
@@ -27,7 +30,11 @@ final class CallKeyLimit {
   private final long shardKeyCount;
   private final PartitionTable<PartitionReplica> replicas;
   private final PartitionReplica replica;
-  private final CommandQueue commands;
+  private final Consumer<Command> commit;
+
+  /** The time on the ledger's clock at which the results of all refused targets have expired. */
+  private long targetExpiryMillis = -1;
+
   private boolean isTickScheduled;
   private boolean isClosed;
 
@@ -36,29 +43,24 @@ final class CallKeyLimit {
       DataPlaneConfig config,
       PartitionTable<PartitionReplica> replicas,
       PartitionReplica replica,
-      CommandQueue commands) {
+      Consumer<Command> commit) {
     this.loop = loop;
     this.replicas = replicas;
     this.replica = replica;
-    this.commands = commands;
+    this.commit = commit;
     shardKeyCount =
         Math.max(MIN_SHARD_BYTES, config.memory().getTotalBytes() / POOL_DIVISOR) / KEY_BYTES;
   }
 
-  /**
-   * Returns the error for {@code command}, or null unless it adds a key that does not fit. A batch
-   * has thousands of keys, so with {@code isPart} only half fit, and a single revoke still does.
-   */
-  @Nullable ApiException findRefusal(Command command, boolean isPart) {
+  /** Returns the error for {@code command}, or null unless it adds a key above {@code share}. */
+  @Nullable ApiException findRefusal(Command command, KeyShare share) {
     Long id =
         switch (command) {
           case Command.RecordCall call -> call.id();
           case Command.RunOnce once -> once.id();
           default -> null;
         };
-    if (id == null
-        || !hasKeys(isPart ? shardKeyCount / 2 : shardKeyCount)
-        || getLedger().findCall(id) != null) {
+    if (id == null || !hasKeys(share) || getLedger().findCall(id) != null) {
       return null;
     }
     scheduleTick();
@@ -68,13 +70,31 @@ final class CallKeyLimit {
         TICK_MILLIS);
   }
 
+  /**
+   * Returns the error for {@code submit}, or null if its result fits. Its target must be loaded.
+   */
+  @Nullable ApiException findTargetRefusal(Command.Submit submit) {
+    Long expiryMillis =
+        replica.getState().getDirectory().findSpaceMillis(submit.target(), submit.request());
+    if (expiryMillis == null) {
+      return null;
+    }
+    targetExpiryMillis = Math.max(targetExpiryMillis, expiryMillis);
+    scheduleTick();
+    return ApiException.createOverload(
+        "%s stores the results of %d recent calls or more, and accepts this one only when some have expired"
+            .formatted(submit.target().id(), CallLedger.MAX_TARGET_OPERATIONS),
+        TICK_MILLIS);
+  }
+
   void close() {
     isClosed = true;
   }
 
-  /** Returns whether the partition has its share of the shard's {@code keyCount}. */
-  private boolean hasKeys(long keyCount) {
-    return (long) getLedger().getCallCount() * replicas.values().size() >= keyCount;
+  /** Returns whether the partition has its part of the shard's keys for {@code share}. */
+  private boolean hasKeys(KeyShare share) {
+    return (long) getLedger().getCallCount() * replicas.values().size()
+        >= share.getLimit(shardKeyCount);
   }
 
   private CallLedger getLedger() {
@@ -93,8 +113,9 @@ final class CallKeyLimit {
         TICK_MILLIS,
         () -> {
           isTickScheduled = false;
-          if (!isClosed && hasKeys(shardKeyCount / 2)) {
-            var _ = commands.commit(new Command.Trim(List.of()));
+          if (!isClosed
+              && (hasKeys(KeyShare.PART) || getLedger().getClockMillis() <= targetExpiryMillis)) {
+            commit.accept(new Command.Trim(List.of()));
             scheduleTick();
           }
         });

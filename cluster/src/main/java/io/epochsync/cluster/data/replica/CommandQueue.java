@@ -71,6 +71,7 @@ public final class CommandQueue {
 
   private final BiFunction<Command, CompletableFuture<CommandResult>, CompletableFuture<?>>
       awaitCopies;
+  private final CallKeyLimit callKeys;
   private final PartitionReplica replica;
   private final Deque<Pending> queue = new ArrayDeque<>();
 
@@ -103,6 +104,7 @@ public final class CommandQueue {
       DeviceQuota heldWriteQuota,
       ShortageGuard shortages,
       BiFunction<Command, CompletableFuture<CommandResult>, CompletableFuture<?>> awaitCopies,
+      CallKeyLimit callKeys,
       PartitionReplica replica) {
     this.loop = loop;
     this.view = view;
@@ -110,6 +112,7 @@ public final class CommandQueue {
     this.heldWriteQuota = heldWriteQuota;
     this.shortages = shortages;
     this.awaitCopies = awaitCopies;
+    this.callKeys = callKeys;
     this.replica = replica;
   }
 
@@ -265,6 +268,14 @@ public final class CommandQueue {
               Collections.nCopies(undecided.keys().size(), new WriteOutcome.Reroute()), List.of()));
     }
 
+    ApiException excess =
+        command instanceof Command.SubmitCall call
+            ? callKeys.findTargetRefusal(call.submit())
+            : null;
+    if (excess != null) {
+      reservation.cancelDecisions();
+      return failedFuture(excess);
+    }
     byte[] encoded = Command.CODEC.encode(command);
     CopyAdmission.Grant diskSpace;
     try {

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.epochsync.cluster.ClusterView;
 import io.epochsync.cluster.RpcTypes;
+import io.epochsync.cluster.api.AdminCall;
 import io.epochsync.cluster.api.CommandDeadline;
 import io.epochsync.cluster.api.RequestDeadline;
 import io.epochsync.cluster.data.AdmissionQueue;
@@ -46,10 +47,11 @@ public final class PartitionLeader {
           (target, request) -> target.getLeadership().executeBefore(request));
 
   /**
-   * A command that must not enter the log after {@code deadline}. {@code isPart} is that of its
+   * A command that must not enter the log after {@code deadline}. {@code keyShare} is that of its
    * call.
    */
-  public record ExpiringCommand(Command command, CommandDeadline deadline, boolean isPart) {}
+  public record ExpiringCommand(
+      Command command, CommandDeadline deadline, AdminCall.KeyShare keyShare) {}
 
   public final CommandQueue commands;
   public final RunningPushes pushes;
@@ -81,10 +83,17 @@ public final class PartitionLeader {
       StalledDestinations stalledDestinations,
       PartitionReplica replica) {
     this.replica = replica;
+    callKeys = new CallKeyLimit(loop, config, replicas, replica, this::commitCommand);
     commands =
         new CommandQueue(
-            loop, view, bulkWrites, heldWriteQuota, shortages, this::awaitCopies, replica);
-    callKeys = new CallKeyLimit(loop, config, replicas, replica, commands);
+            loop,
+            view,
+            bulkWrites,
+            heldWriteQuota,
+            shortages,
+            this::awaitCopies,
+            callKeys,
+            replica);
     pushes = new RunningPushes(loop, this::executePush);
     shipper = new OutboxShipper(loop, view, router, outboxBatches, replica.store, commands);
     sequences = new SequenceCheck(loop, view, router, replica, shipper);
@@ -173,8 +182,12 @@ public final class PartitionLeader {
             });
   }
 
+  private void commitCommand(Command command) {
+    var _ = commands.commit(command);
+  }
+
   private CompletableFuture<CommandResult> executeBefore(ExpiringCommand request) {
-    ApiException refusal = callKeys.findRefusal(request.command, request.isPart);
+    ApiException refusal = callKeys.findRefusal(request.command, request.keyShare);
     return refusal == null
         ? execute(request.command, request.deadline)
         : CompletableFuture.failedFuture(refusal);

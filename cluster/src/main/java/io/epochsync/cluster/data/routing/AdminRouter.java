@@ -54,7 +54,7 @@ public final class AdminRouter {
         call,
         partition,
         PartitionLeader.EXECUTE_BEFORE,
-        deadline -> new PartitionLeader.ExpiringCommand(command, deadline, call.isPart()));
+        deadline -> new PartitionLeader.ExpiringCommand(command, deadline, call.getKeyShare()));
   }
 
   /**
