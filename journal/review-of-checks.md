@@ -92,4 +92,5 @@ so that clients kept half-open connections. That keeps unsynced writes.
 
 Testers wrote `server-restore`, `restore-base-version`, `reissued-version-hides-lost-write` and `restore_after_cursor_key_rotation` before a cluster
 [closed itself](bug-undeclared-restore-serves-purged-data.md) after a restore, so they got 503. Their versions in `cases/` restore the disks as snapshots of block devices,
-make the new history's writes while the cluster is still open, and open it again after a lost cursor has closed it. Every original assertion remains.
+make the new history's writes while the cluster is still open, and open it again after a lost cursor has closed it. Every original assertion remains. An independent tester (a model) checked that, and found three weaker points, which are corrected:
+a second closure passed, and two scenarios could run after a closure instead of on an undetected restore.
