@@ -88,6 +88,30 @@ class RepeatedCallTest {
     }
   }
 
+  @Test
+  void importWhoseLaterLineHasFilledAPatientRepeatsItsResult(@TempDir Path directory)
+      throws Exception {
+    try (TestNode node = new TestNode(directory)) {
+      node.callAsAdmin("PUT /v1/admin/teams/north", "");
+      node.callAsAdmin("PUT /v1/admin/patients/p1/teams", "{'teams':['north']}");
+      String purge = "{'scope':'records','patient':'p1','records':['%s']}";
+      node.callAsAdmin("POST /v1/admin/purges", purge.formatted("purged"));
+      String line =
+          "{'patient':'p1','teams':['north'],'records':[{'record':'%s','fields':{'a':1}}]}\n";
+      Call call =
+          new Call(
+              "POST /v1/admin/import",
+              line.formatted("purged") + line.formatted("filled") + line.formatted("skipped"));
+      String firstResult = sendCall(node, call);
+      assertThat(firstResult).contains("\"filledLines\":[2]");
+
+      node.callAsAdmin("POST /v1/admin/purges", purge.formatted("filled"));
+
+      assertThat(sendCall(node, call)).isEqualTo(firstResult);
+      assertThat(node.callAsAdmin("GET /v1/admin/patients/p1", "").get("records")).isEmpty();
+    }
+  }
+
   private static Call prepareCall(TestNode node, Endpoint endpoint) throws Exception {
     String path = endpoint.path();
     String key = "k" + Integer.toHexString(path.hashCode());

@@ -9,11 +9,13 @@ import io.epochsync.cluster.data.routing.Directories;
 import io.epochsync.cluster.data.routing.PartitionCall;
 import io.epochsync.core.directory.PatientEntry;
 import io.epochsync.core.partition.Partition;
+import io.epochsync.core.patient.IdempotencyKeys;
 import io.epochsync.core.patient.PatientCopy;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Predicts the outcomes of one import, and changes nothing. Owned by the event loop. */
 public final class ImportPreview {
@@ -27,7 +29,7 @@ public final class ImportPreview {
   /** For each patient of an earlier line, whether such a line would store records. */
   private final Map<String, CompletableFuture<Boolean>> earlierFills = new HashMap<>();
 
-  record Query(String home, String patient, List<String> records) {}
+  record Query(String home, String patient, List<String> records, @Nullable String key) {}
 
   record Answer(boolean isAtHome, boolean canFill) {}
 
@@ -58,16 +60,20 @@ public final class ImportPreview {
     if (line.records().isEmpty() || !entries.containsKey(line.patient())) {
       return completedFuture(!line.records().isEmpty());
     }
-    return queryCanFill(directories, line);
+    return queryCanFill(directories, line, null);
   }
 
-  /** Returns whether {@code line} would fill its patient, which must exist. */
-  static CompletableFuture<Boolean> queryCanFill(Directories directories, ImportedPatient line) {
+  /**
+   * Returns whether {@code line} would fill its patient, which must exist, or has filled it in
+   * another attempt with the mutation key {@code key}.
+   */
+  static CompletableFuture<Boolean> queryCanFill(
+      Directories directories, ImportedPatient line, @Nullable String key) {
     return directories
         .callHomeLeader(
             line.patient(),
             CHECK_FILL,
-            home -> new Query(home, line.patient(), line.records().listRecords()),
+            home -> new Query(home, line.patient(), line.records().listRecords(), key),
             Answer::isAtHome)
         .thenApply(Answer::canFill);
   }
@@ -76,6 +82,13 @@ public final class ImportPreview {
     PatientCopy home = state.findCopy(query.home, query.patient);
     if (home == null || home.getRole() != PatientCopy.Role.HOME) {
       return new Answer(false, false);
+    }
+    if (query.key != null
+        && home.getView()
+                .findOutcome(
+                    query.key, state.getHashes().hashText(query.key), IdempotencyKeys.NO_TIMESTAMP)
+            != null) {
+      return new Answer(true, true);
     }
     return new Answer(
         true,

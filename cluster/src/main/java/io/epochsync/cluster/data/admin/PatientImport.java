@@ -230,7 +230,9 @@ final class PatientImport {
     AdminCall part = call.createPart(index);
     // The queries run concurrently, and avoid one sequential commit for each line.
     CompletableFuture<Boolean> canFill =
-        ImportPreview.queryCanFill(directories, line).exceptionally(_ -> true);
+        ImportPreview.queryCanFill(
+                directories, line, part.key() == null ? null : createMutationKey(part))
+            .exceptionally(_ -> true);
     CompletableFuture<ImportOutcome> skipped = completedFuture(ImportOutcome.EXISTING);
     CompletableFuture<ImportOutcome> result =
         earlier.thenCompose(
@@ -283,8 +285,7 @@ final class PatientImport {
   /** The mutation's key is derived from the call, so a repeat is a duplicate. */
   private CompletableFuture<ImportOutcome> submitFill(
       AdminCall part, AdminService.ImportedPatient patient) {
-    String key = "import-" + Long.toHexString(part.createId(hashes, loop));
-    Mutation mutation = Mutation.of(key, patient.patient(), patient.records());
+    Mutation mutation = Mutation.of(createMutationKey(part), patient.patient(), patient.records());
     return directories
         .callHome(patient.patient(), home -> pushRecords(part, home, mutation))
         .exceptionallyCompose(
@@ -294,6 +295,10 @@ final class PatientImport {
                     ? completedFuture(ImportOutcome.PURGED)
                     : failedFuture(failure))
         .thenCompose(outcome -> recordFill(part, patient.patient(), outcome));
+  }
+
+  private String createMutationKey(AdminCall part) {
+    return "import-" + Long.toHexString(part.createId(hashes, loop));
   }
 
   /** A purge of {@code patient} erases the mutation's key, so the directory keeps the outcome. */
