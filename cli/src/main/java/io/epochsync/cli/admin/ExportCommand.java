@@ -125,9 +125,10 @@ public final class ExportCommand implements Callable<Integer> {
                 ? new FileOutputStream(FileDescriptor.out)
                 : Channels.newOutputStream(file),
             1 << 16);
-    try (ExportMerger merger = new ExportMerger(new SnapshotFilter(source), start, lines)) {
+    try (ExportMerger merger = new ExportMerger(new SnapshotFilter(source), start, lines);
+        GracefulShutdown shutdown = new GracefulShutdown(merger::cancelWait)) {
       for (long dueNanos = System.nanoTime(); ; merger.advance()) {
-        boolean isFinished = !isFollowing && merger.isCurrent();
+        boolean isFinished = shutdown.isRequested() || (!isFollowing && merger.isCurrent());
         lines.flush();
         if (checkpointFile != null && (isFinished || System.nanoTime() >= dueNanos)) {
           long startNanos = System.nanoTime();

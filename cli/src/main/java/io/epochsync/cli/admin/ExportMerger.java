@@ -35,6 +35,10 @@ final class ExportMerger implements AutoCloseable {
   private final List<Reader> readers = new ArrayList<>();
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
   private final BlockingQueue<Reader> finishedReads = new LinkedBlockingQueue<>();
+
+  /** Stands in {@link #finishedReads} for a call of {@link #cancelWait}. */
+  private final Reader cancellation = new Reader(-1, new ExportCheckpoint.Position("", 0));
+
   private int runningReadCount;
   private boolean hasSnapshot;
 
@@ -93,6 +97,10 @@ final class ExportMerger implements AutoCloseable {
       throw new IOException("every stream of the export waits for a missing event");
     }
     Reader reader = takeFinishedRead();
+    if (reader.equals(cancellation)) {
+      return;
+    }
+    runningReadCount--;
     JsonPage page = Tasks.awaitResult(requireNonNull(reader.read));
     reader.read = null;
     reader.page = page;
@@ -109,6 +117,11 @@ final class ExportMerger implements AutoCloseable {
         hasProgress |= other.page != null && writePage(other, other.page);
       }
     }
+  }
+
+  /** Makes one call of {@link #advance} return without a page. Any thread may call it. */
+  void cancelWait() {
+    finishedReads.add(cancellation);
   }
 
   @Override
@@ -133,7 +146,6 @@ final class ExportMerger implements AutoCloseable {
 
   private Reader takeFinishedRead() throws InterruptedIOException {
     try {
-      runningReadCount--;
       return finishedReads.take();
     } catch (InterruptedException e) {
       throw Tasks.createInterruption();
