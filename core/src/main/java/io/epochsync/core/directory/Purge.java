@@ -90,8 +90,11 @@ public record Purge(
         null);
   }
 
-  /** Returns this purge in a restored cluster, which counts it as erased. */
-  Purge restoreAt(long newSequence) {
+  /**
+   * Returns this purge in a restored cluster, which counts it as erased at {@code timeMillis}
+   * unless it has an erasure time.
+   */
+  Purge restoreAt(long newSequence, long timeMillis) {
     return new Purge(
         id,
         newSequence,
@@ -102,7 +105,7 @@ public record Purge(
         fencedAtMillis,
         teams,
         Stage.ERASED,
-        Math.max(erasedAtMillis, fencedAtMillis),
+        Math.max(erasedAtMillis == 0 ? timeMillis : erasedAtMillis, fencedAtMillis),
         missingRecords);
   }
 

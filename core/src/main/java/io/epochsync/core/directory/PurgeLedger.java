@@ -149,9 +149,9 @@ public final class PurgeLedger {
   }
 
   /** Adds a purge of a backup, unless it is known. This cluster has never had its data. */
-  public void restorePurge(Purge purge) {
+  public void restorePurge(Purge purge, long timeMillis) {
     if (!containsPurge(purge.id())) {
-      indexPurge(purge.restoreAt(purgeCount));
+      indexPurge(purge.restoreAt(purgeCount, timeMillis));
     }
   }
 

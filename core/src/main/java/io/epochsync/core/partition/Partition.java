@@ -675,7 +675,7 @@ public final class Partition {
       case Command.RunOnce once -> {
         return applyOnce(once, timeMillis);
       }
-      case Command.Restore restore -> restoreApplier.applyItems(restore.items());
+      case Command.Restore restore -> restoreApplier.applyItems(restore.items(), timeMillis);
       case Command.TruncateExport truncate -> exportLog.truncate(truncate.offset());
       case Command.Truncate truncate ->
           getOrCreateTeam(truncate.team()).getFeed().truncate(truncate.offset());

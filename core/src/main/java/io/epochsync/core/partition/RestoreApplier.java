@@ -7,6 +7,7 @@ import io.epochsync.core.directory.Purge;
 import io.epochsync.core.export.RestoreItem;
 import io.epochsync.core.message.HandoffKey;
 import io.epochsync.core.message.Message;
+import io.epochsync.core.model.FeatureLevel;
 import io.epochsync.core.patient.CopySummary;
 import io.epochsync.core.patient.PatientCopy;
 import io.epochsync.core.patient.ReceivedPatient;
@@ -39,15 +40,15 @@ final class RestoreApplier {
     return hasEnded;
   }
 
-  void applyItems(List<RestoreItem> items) {
+  void applyItems(List<RestoreItem> items, long timeMillis) {
     for (RestoreItem item : items) {
       if (!hasEnded) {
-        applyItem(item);
+        applyItem(item, timeMillis);
       }
     }
   }
 
-  private void applyItem(RestoreItem item) {
+  private void applyItem(RestoreItem item, long timeMillis) {
     Directory directory = partition.getDirectory();
     switch (item) {
       case RestoreItem.CopyChunk copy -> stageChunk(copy);
@@ -68,7 +69,11 @@ final class RestoreApplier {
       case RestoreItem.DeviceStore(DeviceSync sync) ->
           partition.getOrCreateTeam(sync.team()).getDeviceRegistry().restoreRow(sync);
       case RestoreItem.BackupReport backups -> partition.getBackups().putReport(backups.report());
-      case RestoreItem.ErasedPurge(Purge purge) -> directory.getPurgeLedger().restorePurge(purge);
+      case RestoreItem.ErasedPurge(Purge purge) ->
+          directory
+              .getPurgeLedger()
+              .restorePurge(
+                  purge, partition.getFeatureLevel() < FeatureLevel.ATOMIC_CALLS ? 0 : timeMillis);
       case RestoreItem.AuditEntry(long sequence, AuditEvent event) -> {
         if (sequence == partition.getAuditLog().getEntryCount()) {
           partition.getAuditLog().append(event);

@@ -12,6 +12,7 @@ import io.epochsync.core.command.Command;
 import io.epochsync.core.directory.AccessOperation;
 import io.epochsync.core.directory.AccessOutcome;
 import io.epochsync.core.directory.PatientEntry;
+import io.epochsync.core.directory.PurgeLedger;
 import io.epochsync.core.directory.Target;
 import io.epochsync.core.export.BackupCatalog;
 import io.epochsync.core.export.ExportEvent;
@@ -214,6 +215,24 @@ final class RestoreTest {
     Mutation reuse = write.withOperations(Operations.of(Operation.update("order")));
     assertThat(restored.writeMutation(NEW_SOUTH, NURSE, reuse).reason())
         .isEqualTo(MutationResult.Reason.KEY_REUSED);
+  }
+
+  @Test
+  void purgeWithoutAnArchivedErasureIsErasedAtTheRestore() {
+    takeSnapshot();
+    cluster.purgePatient(patient, "chart");
+    archive.addAll(exporter.readStream(3));
+    restored.advanceTime(86_400_000);
+
+    restoreArchive();
+
+    PurgeLedger ledger = restored.getLeader(3).getPartition().getDirectory().getPurgeLedger();
+    assertThat(
+            ledger
+                .createReader(ledger.streamIdsAfter(Long.MAX_VALUE, "").toList())
+                .apply(restored.getLeader(3).getStore()))
+        .singleElement()
+        .satisfies(purge -> assertThat(purge.erasedAtMillis()).isEqualTo(restored.getTimeMillis()));
   }
 
   @Test
