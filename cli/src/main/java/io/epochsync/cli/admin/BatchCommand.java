@@ -1,6 +1,7 @@
 package io.epochsync.cli.admin;
 
 import static java.net.HttpURLConnection.HTTP_BAD_REQUEST;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -11,6 +12,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.epochsync.server.api.BatchOrder;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -94,17 +96,23 @@ final class BatchCommand extends AdminSubcommand implements Callable<Integer> {
       } catch (JsonProcessingException e) {
         errors.report(
             line.number(),
-            "expected one JSON object with only the members method, path and body, and no repeated member");
+            isUtf8(line.content())
+                ? "expected one JSON object with only the members method, path and body, and no repeated member"
+                : "the line is not valid UTF-8; convert the file to UTF-8 or UTF-16");
         recordMalformedLine(line);
       }
     }
     return callsByLine;
   }
 
+  private static boolean isUtf8(byte[] content) {
+    return Arrays.equals(new String(content, UTF_8).getBytes(UTF_8), content);
+  }
+
   /** A malformed line with the path of a legal hold can be meant to place it. */
-  private void recordMalformedLine(JsonLinesReader.Line line) throws IOException {
+  private void recordMalformedLine(JsonLinesReader.Line line) {
     try {
-      String path = Json.MAPPER.readTree(line.content()).path("path").asText();
+      String path = Json.MAPPER.readTree(new String(line.content(), UTF_8)).path("path").asText();
       order.recordFailure("PUT", path, new byte[0], HTTP_BAD_REQUEST);
     } catch (JsonProcessingException _) {
       // The line has no target, and its error is reported.

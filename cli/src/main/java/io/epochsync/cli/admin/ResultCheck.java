@@ -33,6 +33,10 @@ final class ResultCheck {
     if (reason.equals("outdated_source_version")) {
       return Optional.of(new Finding(false, "nothing changed: the source version is outdated"));
     }
+    if (response.path("created").asBoolean() && response.path("teams").isEmpty()) {
+      return Optional.of(
+          new Finding(false, "the patient did not exist, so no access has ended; check the ID"));
+    }
     if (!response.path("missingRecords").isEmpty()) {
       return Optional.of(
           new Finding(

@@ -7,6 +7,7 @@ import io.epochsync.cli.LocalCluster;
 import io.epochsync.cli.LocalClusterOptions;
 import io.epochsync.server.auth.SharedSecret;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -110,6 +111,31 @@ final class AdminCommandIT {
     assertThat(admin.runUnsuccessfully("batch --token-file", writeLines(token), file))
         .contains(file + ":1: ", file + ":" + (distance + 2) + ": ");
     assertThat(admin.runSuccessfully("patient show", patient)).contains("teams: north");
+  }
+
+  @Test
+  void unassignmentOfAnUnknownPatientPrintsAWarning() {
+    admin.runSuccessfully("patient assign known north");
+
+    assertThat(admin.run("patient unassign knwon").errorOutput()).contains("did not exist");
+    assertThat(admin.run("patient unassign known").errorOutput()).doesNotContain("did not exist");
+  }
+
+  @Test
+  void batchNamesAWrongEncodingAndPurgesNothingAfterSuchALegalHold() throws IOException {
+    admin.runSuccessfully("patient assign encoded north");
+    Path file =
+        Files.writeString(
+            directory.resolve("latin1.jsonl"),
+            """
+            {"method":"PUT","path":"/v1/admin/patients/encoded/legal-hold","body":{"reference":"Müller"}}
+            {"method":"POST","path":"/v1/admin/purges","body":{"scope":"patient","patient":"encoded"}}
+            """,
+            StandardCharsets.ISO_8859_1);
+
+    assertThat(admin.runUnsuccessfully("batch", file))
+        .contains(":1: the line is not valid UTF-8", ":2: the call was not sent");
+    assertThat(admin.runSuccessfully("patient show encoded")).contains("teams: north");
   }
 
   @Test
