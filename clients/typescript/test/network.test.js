@@ -383,6 +383,28 @@ it('shrinks pushes and pages until they get through', async (context) => {
   assert.ok(await client.getPatient(PATIENT));
 });
 
+it('shrinks a push that the end of a sync has aborted', async (context) => {
+  let controller;
+  const push = (request) => {
+    if (request.body.length <= 10_000) {
+      return DEFAULT_HANDLERS.push(request);
+    }
+    controller.abort();
+    return blockForever();
+  };
+  const client = await openClient(context, { push });
+  for (let index = 0; index < 10; index++) {
+    await client.write(createEdit(PATIENT, `visit-${index}`, { note: 'x'.repeat(4000) }));
+  }
+
+  for (let syncCount = 0; syncCount < 4; syncCount++) {
+    controller = new AbortController();
+    await client.sync(controller).catch(({ name }) => assert.equal(name, 'AbortError'));
+  }
+
+  assert.ok((await client.listWrites()).length < 10);
+});
+
 it('fails a sync whose Retry-After exceeds retryTimeoutMillis', async (context) => {
   const teams = () => new Response('', { status: 503, headers: { 'Retry-After': '3600' } });
   const client = await openClient(context, { teams });

@@ -42,9 +42,13 @@ export class Replica {
   private readonly dirtyCopies = new Map<PatientCopy, CopyEntry>();
   /**
    * The newest removed copy of each patient, until a copy arrives, which can be older if its page was
-   * in transit. No such page outlives the client, so this is not stored.
+   * in transit. No such page outlives the client, so this is not stored. `team` is the one that has delivered
+   * `minVersion`, and is undefined if the copy had only inherited it.
    */
-  private readonly removedCopies = new Map<string, { team: string; minVersion: number }>();
+  private readonly removedCopies = new Map<
+    string,
+    { team: string | undefined; minVersion: number }
+  >();
   private readonly index: CopyIndex;
 
   /** @param changedPatients receives each patient whose complete copies change */
@@ -121,12 +125,16 @@ export class Replica {
   }
 
   removePatient(team: TeamReplica, patient: string): void {
-    const minVersion = team.copy.get(patient)?.getMinVersion() ?? 0;
+    const copy = team.copy.get(patient);
+    const minVersion = copy?.getMinVersion() ?? 0;
     COPY_KINDS.forEach((kind) => {
       this.eraseCopy(team, kind, patient);
     });
     if (minVersion >= (this.removedCopies.get(patient)?.minVersion ?? 1)) {
-      this.removedCopies.set(patient, { team: team.id, minVersion });
+      this.removedCopies.set(patient, {
+        team: copy?.isBelowMinVersion() ? undefined : team.id,
+        minVersion,
+      });
     }
     for (const otherTeam of minVersion > 0 ? this.teams.values() : []) {
       COPY_KINDS.forEach((kind) => this.raiseMinVersion(otherTeam, kind, patient, minVersion));

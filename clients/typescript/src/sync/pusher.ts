@@ -101,7 +101,7 @@ export async function pushMutations(
         // The response has started the replay, whose writes the next push has first.
         return;
       }
-      push.size.recordFailure(error, batch.byteCount);
+      push.size.recordFailure(error, batch.byteCount, transport.isAborted());
       if (batch.mutations.length === 1) {
         push.recordFailedPatient(firstPatient);
         push.wasRefused = isRequestRefused(error);

@@ -31,9 +31,11 @@ export class SizeLimit {
    * Shrinks the limit if a smaller size can avoid `error`.
    *
    * @param failedBytes the size that failed, which can be far below the limit
+   * @param isAborted whether the sync has ended, which the request may have outlasted by its size
    */
-  recordFailure(error: unknown, failedBytes = this.byteCount): void {
+  recordFailure(error: unknown, failedBytes = this.byteCount, isAborted = false): void {
     if (
+      isAborted ||
       error instanceof NetworkError ||
       error instanceof StoreError ||
       isRequestRefused(error) ||

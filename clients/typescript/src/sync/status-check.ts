@@ -53,7 +53,7 @@ export class StatusCheck {
     const { answers, accessiblePatients } = await transport
       .getWriteStatuses(route.selectBaseUrl(), batch, body)
       .catch(async (error: unknown) => {
-        this.size.recordFailure(error, batch.byteCount);
+        this.size.recordFailure(error, batch.byteCount, transport.isAborted());
         // A proxy can refuse only this path. A store without a team has no pull to compare with.
         if (
           unconfirmed.size > 0 &&

@@ -64,7 +64,10 @@ public final class LocalStore implements ReplicaStore {
     }
   }
 
-  private record RemovedCopy(String team, long minVersion) {}
+  /**
+   * {@code team} has delivered {@code minVersion}. It is null if the copy had only inherited it.
+   */
+  private record RemovedCopy(@Nullable String team, long minVersion) {}
 
   private final Storage storage;
 
@@ -385,7 +388,7 @@ public final class LocalStore implements ReplicaStore {
     long minVersion = removed.getMinVersion();
     removedCopies.merge(
         removed.patient,
-        new RemovedCopy(removed.team, minVersion),
+        new RemovedCopy(removed.isBelowMinVersion() ? null : removed.team, minVersion),
         (earlier, later) -> earlier.minVersion > later.minVersion ? earlier : later);
     for (Team team : getCache().teams.values()) {
       raiseMinVersion(team.copies.get(removed.patient), minVersion);
@@ -398,7 +401,7 @@ public final class LocalStore implements ReplicaStore {
     raiseMinVersion(copy, minVersion);
     RemovedCopy removed = removedCopies.get(copy.patient);
     if (removed != null) {
-      if (!removed.team.equals(copy.team)) {
+      if (!copy.team.equals(removed.team)) {
         raiseMinVersion(copy, removed.minVersion);
       }
       runAfterCommit(() -> removedCopies.remove(copy.patient, removed));
