@@ -14,6 +14,9 @@ Otherwise a move to it is canceled. A move that remains does not count against i
 
 A timeout for moves was rejected, because nothing tells a stalled learner from one that receives a large snapshot.
 
+The same tester found that an added node took nothing from a node that gets no entries, because only healthy groups were balanced. The only waiting voter of a group may now move
+if its node lacks disk space.
+
 ## Test
 
 `BlockedRepairTest`. No test shows a repair that a cut link blocks: the one that was tried passed before the fix too.

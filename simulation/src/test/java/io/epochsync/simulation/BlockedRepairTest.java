@@ -2,6 +2,8 @@ package io.epochsync.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochsync.cluster.api.AdminCall;
+import io.epochsync.cluster.api.ClusterService;
 import io.epochsync.cluster.api.ClusterStatus;
 import io.epochsync.cluster.data.Shortage;
 import io.epochsync.simulation.cluster.ClusterShape;
@@ -38,6 +40,24 @@ final class BlockedRepairTest {
     scenario.scheduler.runFor(90_000);
 
     assertThat(readStatus().nodes().get(0).replicaCount()).isZero();
+  }
+
+  @Test
+  void addedNodeTakesReplicasFromANodeThatGetsNoEntries() {
+    ClusterService service = nodes.get(1).getProcess().getClusterService();
+    scenario.awaitResult(service.drainNode(AdminCall.of("operator"), 0));
+    scenario.awaitResult(service.drainNode(AdminCall.of("operator"), 3));
+    scenario.scheduler.runFor(90_000);
+    assertThat(readStatus().nodes().get(4).replicaCount()).isEqualTo(24);
+    nodes.get(4).getMachine().getDisk().limitFreeBytes(1_024);
+    nodes.get(4).setShortage(new Shortage(Shortage.Kind.DISK, "the disk is full"));
+    scenario.importPatient("p1", "north");
+    scenario.scheduler.runFor(10_000);
+
+    scenario.awaitResult(service.addNode(AdminCall.of("operator"), 0));
+    scenario.scheduler.runFor(90_000);
+
+    assertThat(readStatus().nodes().get(0).replicaCount()).isGreaterThanOrEqualTo(12);
   }
 
   /** {@code node ok-to-stop} counts the replicas that are caught up. */

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Plans one round of replica moves. In order of priority it advances or cancels the moves under
@@ -167,7 +168,8 @@ public final class ReplicaPlanner {
     long destinationCost = 0;
     // The controller's replicas are small, so only their zones matter.
     long highestGain = placement.isController() ? ReplicaDistribution.ZONE_COST / 2 : 1;
-    for (Member voter : placement.voters()) {
+    Member fullVoter = findOnlyFullVoter(placement);
+    for (Member voter : fullVoter == null ? placement.voters() : List.of(fullVoter)) {
       List<Integer> otherNodes = getOtherNodes(placement, voter.node());
       long lowestCost = findLowestCost(placement, otherNodes, false);
       long gain = distribution.computeCost(voter.node(), otherNodes) - lowestCost;
@@ -179,10 +181,25 @@ public final class ReplicaPlanner {
     }
     if (source != NO_NODE) {
       isSettled = false;
-      if (observation.isHealthy(placement) && canSend(placement)) {
+      if ((fullVoter != null || observation.isHealthy(placement)) && canSend(placement)) {
         startMove(placement, source, destinationCost, false);
       }
     }
+  }
+
+  /**
+   * Returns the only voter that does not serve, if its node lacks disk space. It may still move.
+   */
+  private @Nullable Member findOnlyFullVoter(Placement placement) {
+    List<Member> waitingVoters =
+        placement.voters().stream()
+            .filter(voter -> !observation.isServing(placement.group(), voter.node()))
+            .toList();
+    return waitingVoters.size() == 1
+            && observation.hasReached(placement)
+            && observation.getNode(waitingVoters.getFirst().node()).faults().hasDiskShortage()
+        ? waitingVoters.getFirst()
+        : null;
   }
 
   /**
