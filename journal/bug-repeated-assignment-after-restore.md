@@ -25,7 +25,23 @@ may add those again, and no others.
 
 Format: one operation, and a nullable member of the directory's row.
 
-One ambiguity cannot be removed. Take the history "south without a version, north with version 5". Its repeat, and a new move to south that a duplicate of version 5
-follows, are the same calls on the same state, and need opposite results. The repeat is part of the documented procedure, so it wins, and the manual says to pause the system of record.
+## The duplicate while closed
 
-No rule on the calls can separate the two. The state is the same restored one, and a call has no time or ID except an optional `Idempotency-Key`. So a rule gives both histories one result, and "north" leaks in one as "south" does in the other. The case `duplicate_assignment_while_closed` shows the losing history, and is expected to fail.
+Take the history "south without a version, north with version 5". Its repeat, and a new move to south that a duplicate of version 5 follows, are the same calls on the same state,
+and need opposite results. The first proof stopped there, and missed two things: a call has a user, and it can be refused.
+
+**Fixed for different users.** One operator repeats the calls, while a duplicate comes from the system of record. The directory therefore remembers who made the move, and the versioned
+call of anyone else gets 409 (`RepeatedChangesTest.duplicateFromAnotherCallerUndoesNoMoveToAFormerTeam`). A repeat by two users must send that call again without its version.
+Format: a nullable member of the row, and a status.
+
+**Open for one user.** Each possible answer then fails a repeat that follows the manual of 0.3.0:
+
+| Rule | What fails |
+| --- | --- |
+| Apply both calls, as now | The duplicate returns the patient to north. |
+| Ignore or refuse the second call | The repeat ends in south, which is this bug again. |
+| Refuse the first call | The repeat of a lost move to south, which no call follows, ends in north. When the first call arrives, that history looks the same. |
+| Refuse either, and refuse the opening until an operator decides | Nothing leaks, but the documented procedure no longer opens the cluster. |
+
+Only the last rule, or a header that marks repeats, is safe in all three histories. Both change the procedure for existing programs, and neither was built. The case
+`duplicate_assignment_while_closed` uses one user, and is expected to fail.

@@ -28,7 +28,11 @@ public record AccessOutcome(Status status, long assignmentEpoch, @Nullable Strin
     /** The call was refused before it reached the directory, and must not run later. */
     REFUSED,
     /** An import has written the first records of an existing patient. */
-    FILLED
+    FILLED,
+    /**
+     * While the cluster is closed, an assignment can be a repeat or a duplicate, and has not run.
+     */
+    AMBIGUOUS
   }
 
   static AccessOutcome of(Status status, long assignmentEpoch) {

@@ -59,14 +59,14 @@ final class AccessRules {
         entry.isCreatedWhileClosed |= patient == null;
         yield patient == null ? createUnadmittedPatient(entry) : leaveUnchanged(patient);
       }
-      case AccessOperation.AssignPatient assign -> startAssignment(entry, assign, isRepeat, false);
+      case AccessOperation.AssignPatient assign -> startAssignment(entry, assign, isRepeat, null);
       case AccessOperation.RepeatAssignment repeat -> {
         entry.isCreatedWhileClosed |= patient == null;
         if (!Objects.equals(entry.versionedHistoryId, repeat.historyId())) {
           entry.versionedTeams = null;
           entry.versionedHistoryId = repeat.historyId();
         }
-        yield startAssignment(entry, repeat.original(), isRepeat, true);
+        yield startAssignment(entry, repeat.original(), isRepeat, request.actor());
       }
       case AccessOperation.AwaitCopies(AccessResult result) ->
           resumeHandoff(entry, result.outcome());
@@ -115,11 +115,13 @@ final class AccessRules {
         AccessOutcome.of(AccessOutcome.Status.CHANGED, patient.assignment().epoch()));
   }
 
+  /** {@code repeatingActor} is the caller if the cluster is closed, and otherwise null. */
   private Progress startAssignment(
       DirectoryEntry entry,
       AccessOperation.AssignPatient assign,
       boolean isRepeat,
-      boolean followsRestore) {
+      @Nullable String repeatingActor) {
+    boolean followsRestore = repeatingActor != null;
     PatientEntry patient = entry.patient;
     if (patient == null) {
       return createPatient(entry, 1, assign.teams(), EMPTY_IMAGE, assign.sourceVersion());
@@ -140,11 +142,19 @@ final class AccessRules {
       return Progress.finish(
           AccessOutcome.of(AccessOutcome.Status.OUTDATED, patient.assignment().epoch()));
     }
+    // One caller repeats the calls. That of another can be a duplicate from before a new move.
+    if (!Objects.equals(repeatingActor, entry.repeatingActor)
+        && isOutdated(
+            assign.sourceVersion(), patient.sourceVersion(), !teams.containsAll(assign.teams()))) {
+      return Progress.finish(
+          AccessOutcome.of(AccessOutcome.Status.AMBIGUOUS, patient.assignment().epoch()));
+    }
     boolean mayBeRepeat =
         followsRestore
             && assign.sourceVersion() == null
             && assign.teams().stream().allMatch(patient::hasEverHadTeam);
     entry.versionedTeams = mayBeRepeat ? versionedTeams : null;
+    entry.repeatingActor = mayBeRepeat ? repeatingActor : null;
     return assignPatient(entry, patient, assign);
   }
 

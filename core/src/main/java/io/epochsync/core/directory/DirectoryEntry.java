@@ -43,6 +43,9 @@ final class DirectoryEntry extends PagedValue<DirectoryEntry.Row> {
   /** The history whose repeated calls have set {@link #versionedTeams}. */
   @Nullable Long versionedHistoryId;
 
+  /** The actor of the last call that has set {@link #versionedTeams}. */
+  @Nullable String repeatingActor;
+
   /** Whether a call created the patient while the cluster was closed after a restore. */
   boolean isCreatedWhileClosed;
 
@@ -74,7 +77,8 @@ final class DirectoryEntry extends PagedValue<DirectoryEntry.Row> {
       @Nullable Long versionedHistoryId,
       @Nullable Boolean isCreatedWhileClosed,
       @Nullable List<Integer> reviewPartitions,
-      @Nullable List<String> absentTeams) {}
+      @Nullable List<String> absentTeams,
+      @Nullable String repeatingActor) {}
 
   DirectoryEntry(Target target) {
     this.target = target;
@@ -91,6 +95,7 @@ final class DirectoryEntry extends PagedValue<DirectoryEntry.Row> {
     suspendedTeams = row.suspendedTeams;
     legalHold = row.legalHold;
     absentTeams = row.absentTeams;
+    repeatingActor = row.repeatingActor;
     versionedTeams = row.versionedTeams;
     versionedHistoryId = row.versionedHistoryId;
     isCreatedWhileClosed = Objects.requireNonNullElse(row.isCreatedWhileClosed, false);
@@ -165,7 +170,8 @@ final class DirectoryEntry extends PagedValue<DirectoryEntry.Row> {
         versionedHistoryId,
         isCreatedWhileClosed ? Boolean.TRUE : null,
         reviewPartitions.isEmpty() ? null : reviewPartitions,
-        absentTeams);
+        absentTeams,
+        repeatingActor);
   }
 
   @Override

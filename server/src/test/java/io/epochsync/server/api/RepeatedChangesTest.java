@@ -48,6 +48,22 @@ class RepeatedChangesTest {
   }
 
   @Test
+  void duplicateFromAnotherCallerUndoesNoMoveToAFormerTeam() throws Exception {
+    Call grant = new Call(TEAMS, "{'teams':['north'],'sourceVersion':5}");
+    Call move = new Call(TEAMS, "{'teams':['south']}");
+    runCalls(move, grant);
+    closeCluster();
+    runCalls(move);
+
+    var response = node.sendRequest(TEAMS, grant.body, node.createAdminToken("records", "admin"));
+
+    assertThat(response.statusCode()).isEqualTo(409);
+    assertThat(readTeams()).isEqualTo("[\"south\"]");
+    runCalls(grant);
+    assertThat(readTeams()).isEqualTo("[\"north\"]");
+  }
+
+  @Test
   void equalVersionUndoesNoRevocation() throws Exception {
     Call[] calls = {
       new Call("PUT" + MEMBER, ""),

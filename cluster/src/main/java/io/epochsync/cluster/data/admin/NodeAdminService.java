@@ -400,6 +400,13 @@ public final class NodeAdminService implements AdminService {
 
   private static AccessResult requirePatient(String patient, AccessResult result) {
     return switch (result.outcome().status()) {
+      case AMBIGUOUS ->
+          throw new ApiException(
+              ErrorCode.CONFLICT,
+              "another caller has moved patient "
+                  + patient
+                  + " while the cluster is closed, and this sourceVersion is the stored one; if this"
+                  + " call is the later of the two, send it without sourceVersion");
       case PATIENT_UNKNOWN -> throw Directories.createUnknownPatientError(patient);
       case PATIENT_PURGED ->
           throw new ApiException(ErrorCode.PATIENT_PURGED, "patient " + patient + " was purged");
