@@ -1,15 +1,22 @@
-# A permanently closed cluster cannot be backed up if a partition has lost a patient's arrival (open)
+# A permanently closed cluster cannot be backed up if a partition has lost a patient's arrival
 
 A developer (a model) found it by adding a backup to a tester's script for [disagreeing partitions](bug-disagreeing-partition-stops-replicas.md).
 
 ## Cause
 
-The directory names a home that has no copy of the patient. The export takes that for a running move, and `backup run` exits after its retries.
+The directory names a home that has no copy of the patient. The export took that for a running move, and `backup run` exited after its retries.
 
-## Not fixed
+## Fix
 
-No fix was built. The backup could take a mirror's copy, or else list the patient as lost and continue. A backup from before the loss still restores.
+In a permanently closed cluster, the export of one patient asks every partition, and takes the newest copy: a home, a mirror, or an evicted copy whose handoff has not ended.
+Without any, it answers 409. `backup run` and `export` then name the patient as lost, and continue. A restore creates it without records, so tablets' writes with a base are held.
+
+The first attempt asked only the teams that the directory knows. It missed the mirrors of patients whose directory was on the old disk too.
 
 ## Test
 
-`cases/recovery/closed_cluster_export_lacks_moved_patient`, which is expected to fail
+`cases/recovery/closed_cluster_export_lacks_moved_patient`, which also restores the backup and compares every patient. No test covers the evicted copy.
+
+## Cost
+
+Each such patient needs one lookup in every team. A mirror has no keys, so a replayed write of that patient is not recognized as a duplicate.

@@ -166,13 +166,21 @@ final class ClusterExport implements ExportMerger.Source, ExportSource, RestoreT
         replicasByStream.getOrDefault(stream, List.of()));
   }
 
-  /** Returns the page with the patient's state, or null if it was purged. */
+  /** Returns the page with the patient's state, or null if it was purged or is lost. */
   private byte @Nullable [] requestPatient(String patient, String mediaType) throws IOException {
     try {
       String path = AdminSubcommand.buildPath("/export/patients/{}", patient);
       return sendRequest("GET", path, JSON, mediaType, new byte[0], List.of());
     } catch (AdminClient.RequestException e) {
       if (e.problem.hasCode(ErrorCode.NOT_FOUND)) {
+        return null;
+      }
+      // Only a permanently closed cluster answers so, and its other patients must still be saved.
+      if (e.problem.hasCode(ErrorCode.HISTORY_CHANGED)) {
+        output.printDiagnostic(
+            "Warning: the records of patient "
+                + patient
+                + " are lost, and only an earlier backup has them");
         return null;
       }
       throw e;

@@ -120,11 +120,15 @@ public final class ExportRead implements GatedTransmission.Sender {
   void startPatient(String patient) {
     start(
         () ->
-            directories
-                .callHome(
-                    patient,
-                    home -> directories.locatePatient(patient, home).thenCompose(this::readOnOwner))
-                .thenApply(_ -> true));
+            view.findInconsistency() == null
+                ? directories
+                    .callHome(
+                        patient,
+                        home ->
+                            directories.locatePatient(patient, home).thenCompose(this::readOnOwner))
+                    .thenApply(_ -> true)
+                : SurvivingCopy.searchTeams(directories, router, patient)
+                    .thenCompose(this::readSurvivingCopy));
   }
 
   @Override
@@ -174,13 +178,33 @@ public final class ExportRead implements GatedTransmission.Sender {
   }
 
   private CompletableFuture<Optional<Boolean>> readOnOwner(PatientLocation location) {
+    return callOwner(location.getPartition(), read -> read.readPatient(location));
+  }
+
+  private CompletableFuture<Boolean> readSurvivingCopy(SurvivingCopy source) {
+    int partition = source.team().partition();
+    return callOwner(
+        partition,
+        read ->
+            read.sendPage(
+                read.router.getReadableReplica(partition),
+                _ -> {},
+                state -> {
+                  PatientCopy copy = source.findCopy(state);
+                  return copy == null ? null : ExportPlanner.planPatient(copy, source.assignment());
+                },
+                () -> completedFuture(true)));
+  }
+
+  /** Runs {@code call} with a read of the same request on the shard that owns {@code partition}. */
+  private <T> CompletableFuture<T> callOwner(
+      int partition, Function<ExportRead, CompletableFuture<T>> call) {
     return shard.callOwner(
-        location.getPartition(),
+        partition,
         () -> {
-          ExportRead read =
-              ownerExports.apply(location.getPartition()).createRead(encoder, channel);
+          ExportRead read = ownerExports.apply(partition).createRead(encoder, channel);
           read.attempt = attempt;
-          return read.readPatient(location);
+          return call.apply(read);
         });
   }
 
