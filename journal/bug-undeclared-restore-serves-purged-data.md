@@ -16,7 +16,7 @@ history of the evidence. A delayed one therefore closes no later history.
 | A cursor of the current history whose position the team's leader lacks, in a pull or push | The HMAC covers the whole cursor, the cluster, the team and the user. Only applied positions are signed, and the leader answers after confirming its leadership. The unverified path of a lost key closes nothing. |
 | Such a cursor of a team that the controller lacks | No team is ever deleted. |
 | Such a cursor of a detected restore that followed the current history | The same copy was restored again. |
-| Copied files or none on a majority of the nodes | A restart or power loss keeps a file's creation time, and nodes are moved one at a time. |
+| Copied files or none on half of the nodes | A restart or power loss keeps a file's creation time, and nodes are moved one at a time. |
 
 ## What no system can detect
 
@@ -32,7 +32,7 @@ restore that an undeclared one has undone. It gets `history_changed`, and the al
 An independent reviewer (a model) found that an overwritten or skipped marker keeps its creation time. [Renewing it every minute](bug-empty-node-hides-restore.md) left that minute open.
 Now a majority of the nodes renews it after each revoke, reassignment or purge, before that is acknowledged. A restore of an earlier copy must then create the old marker again.
 
-The call is also acknowledged if no majority can renew within 1 s, because revokes must continue on full disks. The next renewal then closes that gap.
+The call is also acknowledged if no majority can renew within 1 s, because revokes must continue on full disks. On running nodes, the next renewal closes that gap; [stopped ones](bug-caught-up-node-hides-restore.md) keep it.
 The inode's change time would need no renewal, but was rejected: `chown -R` or a relabeling of all volumes would close a healthy cluster.
 
 ## What remains
@@ -49,5 +49,5 @@ manual's promise that service resumes by itself (D6).
 ## Cost
 
 Tablets get 503 until an operator opens the cluster, also after most data directories were copied to new machines at once. The writes of the push that closes it
-return as `unconfirmed_replay`. A node on copied files serves nothing until half of the nodes answer.
+return as `unconfirmed_replay`. A node on copied files serves nothing until most nodes answer.
 Each revoke, reassignment and purge waits for one more round trip and three syncs, which concurrent calls share. That was not measured. Format: the file `created-*`, and a nullable member of the cursor.

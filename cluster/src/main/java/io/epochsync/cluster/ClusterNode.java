@@ -50,6 +50,7 @@ public final class ClusterNode {
   private final CompletableFuture<Void> stopRequest = new CompletableFuture<>();
   private final CompletableFuture<Void> stopCompletion = new CompletableFuture<>();
   private final CompletableFuture<Void> copyDecision = new CompletableFuture<>();
+  private final CompletableFuture<Void> copyAdoption = new CompletableFuture<>();
   private final CompletableFuture<Void> joinCompletion = new CompletableFuture<>();
   private volatile @Nullable JoinedNode joinedNode;
   private volatile @Nullable StateCache stateCache;
@@ -105,6 +106,7 @@ public final class ClusterNode {
     ClusterNode node = new ClusterNode(config, runtime, markerRenewer, dataPlaneFactory);
     if (!hasCopiedFiles) {
       node.copyDecision.complete(null);
+      node.copyAdoption.complete(null);
     }
     node.loop.execute(
         () -> StateCache.load(runtime, config, cache -> node.joinCluster(cache, createCluster)));
@@ -113,7 +115,7 @@ public final class ClusterNode {
 
   /** Completes when the node has joined its cluster, and no longer counts its files as copies. */
   public CompletableFuture<Void> awaitFileAdoption() {
-    return CompletableFuture.allOf(joinCompletion, copyDecision);
+    return CompletableFuture.allOf(joinCompletion, copyAdoption);
   }
 
   /**
@@ -275,7 +277,8 @@ public final class ClusterNode {
 
   private void joinCluster(StateCache cache, boolean createCluster) {
     stateCache = cache;
-    CopyCheck copyCheck = new CopyCheck(loop, cache, config.restoreName(), copyDecision);
+    CopyCheck copyCheck =
+        new CopyCheck(loop, cache, config.restoreName(), copyDecision, copyAdoption);
     Discovery discovery = new Discovery(config, loop, runtime.network(), cache);
     CompletableFuture<Void> joining =
         new ClusterFormation(config, loop, discovery, cache, readiness::reportWaiting)

@@ -1,7 +1,9 @@
 package io.epochsync.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.epochsync.cluster.api.AdminCall;
 import io.epochsync.simulation.cluster.ClusterShape;
 import io.epochsync.simulation.cluster.SimulatedNode;
 import io.epochsync.simulation.workload.DirectReader;
@@ -14,7 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class CopiedFilesTest {
   @Test
   void emptyNodeNeitherServesNorHidesARestore() {
-    Scenario scenario = createScenario(6);
+    Scenario scenario = createScenario(9);
     List<SimulatedNode> nodes = scenario.cluster.getNodes();
     List<SimulatedNode> firstNodes = scenario.listNodesOfNorth();
     restoreBeforePurge(scenario);
@@ -29,14 +31,68 @@ final class CopiedFilesTest {
     assertClosure(scenario, true);
   }
 
-  @Test
-  void nodeThatWasDownSinceTheCopyHidesNoRestore() {
-    Scenario scenario = createScenario(3);
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4})
+  void nodesThatWereDownSinceTheCopyHideNoRestore(int nodeCount) {
+    Scenario scenario = createScenario(nodeCount);
     restoreBeforePurge(scenario);
 
-    scenario.cluster.getNodes().forEach(node -> node.startProcess(node.getId() > 0));
+    scenario.cluster.getNodes().forEach(node -> node.startProcess(node.getId() >= nodeCount / 2));
 
     assertClosure(scenario, true);
+  }
+
+  @Test
+  void copyThatHasNotCaughtUpHidesNoRestore() {
+    Scenario scenario = createScenario(3);
+    List<SimulatedNode> nodes = scenario.cluster.getNodes();
+    List<SimulatedNode.Backup> copies = nodes.stream().map(SimulatedNode::createBackup).toList();
+    scenario.awaitResult(scenario.administrator.purgePatient("p1", List.of()));
+    scenario.cluster.getCheckers().disableChecks();
+
+    for (SimulatedNode node : nodes) {
+      node.restoreBackup(copies.get(node.getId()));
+      node.startProcess(/* hasCopiedFiles= */ true);
+      scenario.scheduler.runUntil(
+          "the node has decided",
+          60_000,
+          () -> node.getProcess().findOpenHistoryId() != null || node.getProcess().isClosed());
+    }
+
+    assertClosure(scenario, true);
+    assertThat(
+            scenario.awaitResult(
+                nodes
+                    .getFirst()
+                    .getProcess()
+                    .getClusterService()
+                    .openCluster(AdminCall.of("operator"))))
+        .isTrue();
+  }
+
+  /** Expected to fail: see the known issues in the README. */
+  @Test
+  void restoreIsNotYetDetectedIfMostNodesWereDownSinceTheCopy() {
+    Scenario scenario = createScenario(5);
+    restoreBeforePurge(scenario);
+
+    scenario.cluster.getNodes().forEach(node -> node.startProcess(node.getId() < 2));
+
+    assertThatThrownBy(() -> assertClosure(scenario, true))
+        .hasMessageContaining("to match given predicate");
+  }
+
+  @Test
+  void movesOfOneNodeAfterTheOtherCloseNothing() {
+    Scenario scenario = createScenario(3);
+
+    for (SimulatedNode node : scenario.cluster.getNodes()) {
+      node.killProcess();
+      node.startProcess(/* hasCopiedFiles= */ true);
+      scenario.scheduler.runUntil("the node is ready", 60_000, node::isReady);
+    }
+
+    assertClosure(scenario, false);
   }
 
   /** In each cluster, the largest minority is moved, or one node of it is wiped instead. */
@@ -61,7 +117,7 @@ final class CopiedFilesTest {
   }
 
   private static Scenario createScenario(int nodeCount) {
-    int partitionCount = nodeCount == 6 ? 2 : nodeCount;
+    int partitionCount = nodeCount == 9 ? 3 : nodeCount;
     Scenario scenario =
         new Scenario(
             new ClusterShape(

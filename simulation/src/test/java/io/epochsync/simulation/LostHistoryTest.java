@@ -155,6 +155,12 @@ final class LostHistoryTest {
     startNodes(scenario, nodes);
 
     assertThat(nodes).allMatch(node -> node.getProcess().isClosed() && node.isReady());
+    nodes.forEach(SimulatedNode::killProcess);
+    nodes.forEach(node -> node.startProcess(/* hasCopiedFiles= */ true));
+    scenario.scheduler.runUntil(
+        "copies of the closed cluster are ready",
+        60_000,
+        () -> nodes.stream().allMatch(SimulatedNode::isReady));
   }
 
   @ParameterizedTest

@@ -18,9 +18,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whether a node that has started on copied files was moved, or belongs to a restored
- * cluster. Current files on at least half of the voters' nodes show a move, and a majority without
- * them closes the cluster. Until the decision the node starts no partition replica, so no other
- * node serves its data or catches up from it. Runs on the main shard's loop.
+ * cluster. Current files on most of the voters' nodes show a move, and half of those nodes without
+ * them close the cluster. Until the decision the node starts no partition replica, so no other node
+ * serves its data or catches up from it. Runs on the main shard's loop.
  */
 public final class CopyCheck {
   private static final RecordCodec<Answer> CODEC = RecordCodec.of(Answer.class);
@@ -30,14 +30,15 @@ public final class CopyCheck {
   private final EventLoop loop;
   private final StateCache cache;
   private final CompletableFuture<Void> completion;
+  private final CompletableFuture<Void> adoption;
   private final HistoryRecord startHistory;
 
   /** Whether {@code cluster.restoreName} is about to close the cluster anyway. */
   private final boolean isDeclaring;
 
   /**
-   * @param hasCurrentFiles false for an undecided copy, and for a node that has started on an empty
-   *     directory and has not caught up
+   * @param hasCurrentFiles false for a node that has started on copied files or on none, and has
+   *     not caught up
    * @param restoreCount that of the node's history
    * @param stateVersion that of the node's cluster state
    */
@@ -46,12 +47,16 @@ public final class CopyCheck {
   /**
    * @param completion is complete already unless the files are copies. Otherwise this check
    *     completes it once the node's cluster state says whether the cluster is closed.
+   * @param adoption as {@code completion}, but after a move it also waits until the node has caught
+   *     up
    */
   public CopyCheck(
       EventLoop loop,
       StateCache cache,
       @Nullable String restoreName,
-      CompletableFuture<Void> completion) {
+      CompletableFuture<Void> completion,
+      CompletableFuture<Void> adoption) {
+    this.adoption = adoption;
     this.loop = loop;
     this.cache = cache;
     this.completion = completion;
@@ -62,6 +67,18 @@ public final class CopyCheck {
   /** Any thread may call this method. */
   boolean isDecided() {
     return completion.isDone();
+  }
+
+  /** Returns whether the files no longer count as copies. */
+  boolean isAdopted() {
+    return adoption.isDone();
+  }
+
+  /** Call it when every voter of this node serves. Until then, a moved copy can be outdated. */
+  void recordCatchUp() {
+    if (completion.isDone()) {
+      adoption.complete(null);
+    }
   }
 
   /**
@@ -85,17 +102,24 @@ public final class CopyCheck {
                 CompletableFuture.completedFuture(
                     CODEC.encode(
                         new Answer(
-                            completion.isDone() && cache.getDiskId() == StateCache.NO_DISK_ID,
+                            isAdopted() && cache.getDiskId() == StateCache.NO_DISK_ID,
                             countRestores(),
                             cache.getState().getVersion()))));
     loop.execute(() -> askNodes(host, reporter));
   }
 
   private void askNodes(RaftHost host, LossReporter reporter) {
-    if (countRestores() > startHistory.restores().size()) {
+    // A permanently closed cluster declares no further restore.
+    if (countRestores() > startHistory.restores().size()
+        || cache.getState().findInconsistency() != null) {
       completion.complete(null);
+      adoption.complete(null);
+    }
+    if (isAdopted()) {
+      return;
     }
     if (completion.isDone()) {
+      loop.schedule(RETRY_MILLIS, () -> askNodes(host, reporter));
       return;
     }
     long stateVersion = cache.getState().getVersion();
@@ -119,7 +143,7 @@ public final class CopyCheck {
           // With an outdated cluster state, a minority of the current nodes can be most of nodes.
           if (!completion.isDone()
               && !isDeclaring
-              && staleCount > nodes.size() / 2
+              && isRestore(staleCount, nodes.size())
               && answers.stream().allMatch(answer -> answer.stateVersion <= stateVersion)) {
             var _ =
                 reporter.reportLoss(
@@ -139,7 +163,13 @@ public final class CopyCheck {
   /** A node that has decided may have closed the cluster, which this one must learn first. */
   private boolean isMove(List<Answer> answers, int nodeCount) {
     return answers.stream().allMatch(answer -> answer.restoreCount <= countRestores())
-        && 2 * answers.stream().filter(Answer::hasCurrentFiles).count() >= nodeCount;
+        && !isRestore(
+            nodeCount - answers.stream().filter(Answer::hasCurrentFiles).count(), nodeCount);
+  }
+
+  /** One of two nodes is half of them too, and must be able to move. */
+  private static boolean isRestore(long staleCount, int nodeCount) {
+    return 2 * staleCount >= nodeCount && staleCount >= Math.min(2, nodeCount);
   }
 
   private CompletableFuture<Optional<Answer>> askNode(RaftHost host, int node) {

@@ -36,6 +36,7 @@ public final class JoinedNode {
   private final EventLoop loop;
   private final StateCache cache;
   private final ReadinessMonitor readiness;
+  private final CopyCheck copyCheck;
   private final ControllerHost controllerHost;
   private final JoinedShards shards;
   private final HeartbeatSender heartbeats;
@@ -65,6 +66,7 @@ public final class JoinedNode {
     loop = context.runtime().getMainLoop();
     cache = context.cache();
     readiness = context.readiness();
+    copyCheck = context.copyCheck();
     clusterService =
         new NodeClusterService(
             loop,
@@ -219,6 +221,9 @@ public final class JoinedNode {
   private void finishTick(ReplicaManager.VoterSummary voters) {
     if (isStopping) {
       return;
+    }
+    if (voters.waitReasons().isEmpty()) {
+      copyCheck.recordCatchUp();
     }
     // Only a founder still needs its disk ID for a replica that is no voter of a partition.
     boolean isWaiting =

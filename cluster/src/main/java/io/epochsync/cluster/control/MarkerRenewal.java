@@ -45,12 +45,12 @@ final class MarkerRenewal {
     rounds = renewer == null ? null : new RequestBatcher(loop, _ -> scheduleRound());
     if (renewer != null) {
       RequestBatcher localRenewals = new RequestBatcher(loop, _ -> renewer.get());
-      // An undecided copy must keep the marker that identifies it as a copy.
+      // A copy must keep the marker that identifies it until it is adopted.
       host.getRpc()
           .registerHandler(
               RpcTypes.RENEW_COPY_MARKER,
               (_, _) ->
-                  (copyCheck.isDecided() ? localRenewals.addRequest() : CompletableFuture.allOf())
+                  (copyCheck.isAdopted() ? localRenewals.addRequest() : CompletableFuture.allOf())
                       .thenApply(_ -> NO_BYTES));
     }
   }
