@@ -12,3 +12,5 @@ gets them through too. The TypeScript client already had separate pushes for lar
 **Cost.** The first large upload after small ones takes up to three more requests.
 
 A second tester found the same in the TypeScript client with a sync timeout below 28 s. An aborted push or status call now halves the next one. The test is `network.test.js`, "shrinks a push that the end of a sync has aborted".
+
+That tester also found that Java deferred a large write only once, so each later note missed one sync. Each failed push now renews the deferral. The test is `RequestFailureTest.eachSyncPushesNewNoteBeforeUnfinishedLargeWrites`.

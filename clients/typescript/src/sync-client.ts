@@ -328,7 +328,7 @@ export class SyncClient {
       if (this.shouldFollow) {
         this.syncSession?.startBackgroundTasks();
       } else {
-        await this.syncSession?.stopBackgroundTasks();
+        this.syncSession?.stopBackgroundTasks();
       }
     } else if (!session) {
       this.followingSession = new SyncSession(this.context, true);

@@ -290,6 +290,26 @@ it("gets removals and pushes for a follower while its sync waits for another tea
   await sync;
 });
 
+it("stops following without waiting for a sync's push", { timeout: 30_000 }, async (context) => {
+  const push = context.mock.fn(blockForever);
+  const pull = context.mock.fn(DEFAULT_HANDLERS.pull);
+  const options = { pollIntervalMillis: 1, requestTimeoutMillis: 3_600_000 };
+  const client = await openClient(context, { push, pull }, options);
+  await client.sync();
+  await client.write(createEdit(PATIENT, 'visit', { note: 'text' }));
+  const failure = assert.rejects(client.sync(), { name: 'ClientClosedError' });
+  await waitUntil(() => assert.equal(push.mock.callCount(), 1));
+  const pullCount = pull.mock.callCount();
+  client.startFollowing();
+  await waitUntil(() => assert.ok(pull.mock.callCount() > pullCount + 2));
+
+  await client.stopFollowing();
+
+  await client.close();
+  await failure;
+  assert.equal(push.mock.callCount(), 1);
+});
+
 it('follows 50 teams on 5 connections, of which 3 are streams', async (context) => {
   const [pulledUrls, streamedUrls] = [new Set(), new Set()];
   let [openCount, maxOpenCount] = [0, 0];

@@ -1,6 +1,7 @@
 // The page size on a link that cannot deliver a full page within one sync.
 import assert from 'node:assert/strict';
 import { it } from 'node:test';
+import { readPages, SlowPageError } from '../dist/protocol/page-reader.js';
 import { createPageResponse, encodePage } from './support/responses.js';
 import { blockForever, DEFAULT_HANDLERS, openClient } from './support/scripted-client.js';
 
@@ -41,4 +42,18 @@ it('requests smaller pages after an aborted sync', async (context) => {
   await client.sync();
 
   assert.deepEqual(pageSizes, [1 << 20, 64 << 10]);
+});
+
+it('reports a slow frame as soon as its rate is known', async (context) => {
+  const removal = encodePage({ cursor: 'next', removedPatients: ['x'.repeat(100)] });
+  let nowMillis = 0;
+  context.mock.method(performance, 'now', () => nowMillis);
+  function* sendSlowly() {
+    yield removal.subarray(0, 13);
+    nowMillis = 2000;
+    yield removal.subarray(13, 14);
+    yield removal.subarray(14);
+  }
+
+  await assert.rejects(readPages(sendSlowly(), 10_000).next(), SlowPageError);
 });

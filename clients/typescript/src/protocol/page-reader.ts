@@ -12,6 +12,8 @@ export const PAGES_MEDIA_TYPE = 'application/vnd.epochsync.pages.v2';
 const FORMAT_VERSION = 1;
 const ROWS_FORMAT_VERSION = 3;
 const HEADER_BYTES = 13;
+/** The rate of a page is extrapolated only after this fraction of `maxPageMillis`. */
+const MIN_RATE_SAMPLE_FRACTION = 0.2;
 // The order of the elements of both arrays is part of the binary format.
 const FRAME_TYPES = ['notices', 'state', 'changes', 'page_end'] as const;
 const NOTICE_TAGS = ['remove_team', 'remove_patient', 'remove_record', 'resync'] as const;
@@ -23,7 +25,7 @@ interface FrameHeader {
   readonly payloadLength: number;
 }
 
-/** A page is still incomplete `maxPageMillis` after its first bytes. */
+/** A page needs over `maxPageMillis` at its rate so far. */
 export class SlowPageError extends Error {}
 
 /**
@@ -78,8 +80,10 @@ export async function* readPages(
       header = undefined;
       buffer = new Uint8Array(HEADER_BYTES);
     }
-    if (pageStartMillis !== undefined && performance.now() - pageStartMillis >= maxPageMillis) {
-      throw new SlowPageError(`a page is incomplete after ${maxPageMillis} ms`);
+    const receivedFraction = header ? (byteCount + filledLength) / (byteCount + buffer.length) : 1;
+    const maxMillis = maxPageMillis * Math.max(MIN_RATE_SAMPLE_FRACTION, receivedFraction);
+    if (pageStartMillis !== undefined && performance.now() - pageStartMillis >= maxMillis) {
+      throw new SlowPageError(`a page needs over ${maxPageMillis} ms`);
     }
   }
 }

@@ -111,21 +111,21 @@ export class SyncSession {
     });
   }
 
-  /** Resolves when the tasks of `startBackgroundTasks` have ended. */
-  async stopBackgroundTasks(): Promise<void> {
+  /** Aborts their requests. Only `stop` waits for them, because they can be queued behind the sync's. */
+  stopBackgroundTasks(): void {
     const runner = this.backgroundRunner;
     this.backgroundRunner = undefined;
     if (runner) {
       this.backgroundStop = Promise.all([this.backgroundStop, runner.stop()]);
     }
-    await this.backgroundStop;
   }
 
   /** Aborts all requests and delays, and resolves when every task has ended. */
   async stop(reason?: unknown): Promise<void> {
     this.isStopped = true;
     this.listenerRemovers.forEach((removeListener) => removeListener());
-    await Promise.all([this.runner.stop(reason), this.stopBackgroundTasks()]);
+    this.stopBackgroundTasks();
+    await Promise.all([this.runner.stop(reason), this.backgroundStop]);
   }
 
   private schedulePushes(runner: TaskRunner): void {

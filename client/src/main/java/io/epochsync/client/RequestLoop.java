@@ -55,6 +55,9 @@ abstract class RequestLoop {
 
   private static final int MIN_UPLOAD_BYTES_PER_MILLI = 2;
 
+  /** The rate of a page is extrapolated only after this fraction of the time that it may take. */
+  private static final double MIN_RATE_SAMPLE_FRACTION = 0.2;
+
   final SyncContext context;
   final Route route;
 
@@ -113,7 +116,7 @@ abstract class RequestLoop {
   /** Makes the next request, or its response, smaller than the one that has just failed. */
   void reduceSize() {}
 
-  /** Handles a page that is still incomplete half a request timeout after its first bytes. */
+  /** Handles a page that needs over half a request timeout at its rate so far. */
   void handleSlowPage() {}
 
   /** Returns whether the open request is a stream that is silent until something changes. */
@@ -409,8 +412,10 @@ abstract class RequestLoop {
             pageStartMillis = null;
             runIfOpen(() -> handlePage(page));
           });
+      double fraction = Math.max(MIN_RATE_SAMPLE_FRACTION, pageReader.getReceivedFraction());
       if (pageStartMillis != null
-          && nowMillis - pageStartMillis >= context.config.requestTimeout().toMillis() / 2) {
+          && nowMillis - pageStartMillis
+              >= fraction * context.config.requestTimeout().toMillis() / 2) {
         pageStartMillis = null;
         runIfOpen(RequestLoop.this::handleSlowPage);
       }

@@ -37,7 +37,7 @@ final class TeamUploader extends BatchLoop {
   /** The last write that is pushed before those of the deferred patients. */
   private long deferralEndSequence = Long.MAX_VALUE;
 
-  /** The large writes that were deferred once, before their first push. */
+  /** The large writes that were deferred once since the last failed push. */
   private final Set<Long> deferredLargeSequences = new HashSet<>();
 
   private @Nullable Problem deferredRefusal;
@@ -151,6 +151,7 @@ final class TeamUploader extends BatchLoop {
 
   @Override
   void handleFailedWrite(LocalWrite write) {
+    deferredLargeSequences.clear();
     deferPatient(write);
   }
 
@@ -189,6 +190,7 @@ final class TeamUploader extends BatchLoop {
             && deferredLargeSequences.add(batch.get(0).sequence());
     if (isDeferred) {
       deferPatient(batch.get(0));
+      deferralEndSequence = writeQueue.getLastSequence();
     }
     return isDeferred;
   }

@@ -4,6 +4,7 @@ import static io.epochsync.client.Pages.createPage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochsync.client.store.LocalWrite;
+import io.epochsync.protocol.Frame;
 import io.epochsync.protocol.Operation;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -132,6 +133,34 @@ final class RequestFailureTest extends ScriptedClientTest {
     transport.getOpen(PULL).handler.onEnd();
     assertSucceeded(sync);
     assertThat(getPulse()).isEqualTo("72");
+  }
+
+  @Test
+  void slowFrameIsRequestedAgainAsSoonAsItsRateIsKnown() {
+    byte[] page = Pages.encode(createPage("c2", createPulseChange(4, 72)));
+    assertThat(startSync()).isNotDone();
+    ManualTransport.Exchange pull = transport.getOpen(PULL);
+    pull.handler.onHeaders(200, null);
+    pull.handler.onData(ByteBuffer.wrap(page, 0, Frame.HEADER_BYTES));
+    scheduler.advance(2000);
+    pull.handler.onData(ByteBuffer.wrap(page, Frame.HEADER_BYTES, 1));
+    assertThat(transport.getOpen(PULL).getBody()).contains("\"maxBytes\":65536");
+  }
+
+  @Test
+  void eachSyncPushesNewNoteBeforeUnfinishedLargeWrites() {
+    writeNote("q1", 600_000);
+    writeNote("q2", 600_000);
+    for (int index = 0; index < 4; index++) {
+      String key = writeNote("other-" + index, 10);
+      CompletableFuture<Void> sync = client.sync(Duration.ofSeconds(1));
+      transport.getOpen(TEAMS).respond(200, NORTH);
+      assertThat(transport.getOpen(PUSH).getBody().contains(key)).as("sync %d", index).isTrue();
+      transport.getOpen(PUSH).respond(200, APPLIED);
+      assertThat(transport.getOpen(PUSH).getBody().length()).isGreaterThan(600_000);
+      scheduler.advance(1000);
+      assertFailed(sync, "did not finish");
+    }
   }
 
   @Test

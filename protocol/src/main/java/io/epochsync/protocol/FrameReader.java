@@ -13,6 +13,16 @@ public final class FrameReader {
   private byte[] payload = NO_PAYLOAD;
   private int payloadPosition;
 
+  /** Returns the payload length of the incomplete frame, or 0 before its header is complete. */
+  public int getPayloadLength() {
+    return payload.length;
+  }
+
+  /** Returns how many bytes of that payload have arrived. */
+  public int getReceivedLength() {
+    return header == null ? 0 : payloadPosition;
+  }
+
   /**
    * Consumes {@code input} until a frame is complete and returns it, or null if input ends first.
    */

@@ -48,6 +48,12 @@ public final class PageReader {
     }
   }
 
+  /** Returns the received fraction of the incomplete page's frames that have begun. */
+  public double getReceivedFraction() {
+    double knownBytes = (double) pageByteCount + frameReader.getPayloadLength();
+    return knownBytes == 0 ? 1 : (pageByteCount + frameReader.getReceivedLength()) / knownBytes;
+  }
+
   private static void flushRun(List<Page> run, Consumer<Page> consumer) {
     if (!run.isEmpty()) {
       List<Event> mergedEvents = new ArrayList<>();
