@@ -10,7 +10,9 @@ canceled, and every other repair waited for that node.
 ## Fix
 
 Heartbeats report a node's disk shortage, and the peers that it cannot reach. Such a node gets a replica only if a voter must leave and no other node can take it.
-Otherwise a move to it is canceled. A move that remains does not count against its leader's limit.
+Otherwise a move to it is canceled once its log gets no entries or its link is cut. A move that remains does not count against its leader's limit.
+
+The first fix canceled a move on any shortage. An independent tester (a model) showed that a snapshot can cause that shortage, so a repair alternated between two nodes without end.
 
 A timeout for moves was rejected, because nothing tells a stalled learner from one that receives a large snapshot.
 

@@ -6,9 +6,13 @@ import io.epochsync.cluster.api.AdminCall;
 import io.epochsync.cluster.api.ClusterService;
 import io.epochsync.cluster.api.ClusterStatus;
 import io.epochsync.cluster.data.Shortage;
+import io.epochsync.consensus.runtime.EventLoop.Priority;
+import io.epochsync.core.model.Lists;
 import io.epochsync.simulation.cluster.ClusterShape;
 import io.epochsync.simulation.cluster.SimulatedNode;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** A running node cannot take part in a group, because of its disk or of a cut link. */
@@ -28,6 +32,37 @@ final class BlockedRepairTest {
 
     assertThat(readStatus().nodes().get(0).replicaCount()).isZero();
     assertThat(readStatus().nodes().get(4).replicaCount()).isEqualTo(replicaCount);
+  }
+
+  @Test
+  void shortageThatAMoveCausesDoesNotCancelIt() {
+    Scenario small =
+        new Scenario(new ClusterShape(5, 1, 3, 1 << 20, 1L << 30, Long.MAX_VALUE, 15_000));
+    List<SimulatedNode> voters = small.listNodesOfNorth();
+    List<SimulatedNode> destinations = Lists.subtract(small.cluster.getNodes(), voters);
+    ClusterService service = voters.getFirst().getProcess().getClusterService();
+    // Slow stores make each move outlast several heartbeats.
+    destinations.forEach(
+        node -> node.getMachine().getLoop().setJobDurationMicros(Priority.MAINTENANCE, 3_000_000));
+    voters.getLast().killProcess();
+    small.scheduler.runFor(10_000);
+
+    Set<Integer> learnerNodes = new HashSet<>();
+    ClusterStatus.Group partition = null;
+    for (int step = 0; step < 900; step++) {
+      partition = small.awaitResult(service.getStatus()).partitions().getFirst();
+      for (SimulatedNode node : destinations) {
+        boolean hasReplica = hasReplica(partition, node.getId());
+        node.setShortage(hasReplica ? new Shortage(Shortage.Kind.DISK, "lacks disk") : null);
+        if (hasReplica) {
+          learnerNodes.add(node.getId());
+        }
+      }
+      small.scheduler.runFor(100);
+    }
+
+    assertThat(learnerNodes).hasSize(1);
+    assertThat(hasReplica(partition, voters.getLast().getId())).isFalse();
   }
 
   @Test

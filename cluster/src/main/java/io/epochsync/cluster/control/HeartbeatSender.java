@@ -91,7 +91,10 @@ final class HeartbeatSender {
                         node.pressureMeter()
                             .measurePressure(load.counter(), loop.getMonotonicMillis()),
                         penalty,
-                        new NodeFaults(load.hasDiskShortage(), node.links().listUnreachableNodes()),
+                        new NodeFaults(
+                            load.hasDiskShortage(),
+                            load.isDiskFull(),
+                            node.links().listUnreachableNodes()),
                         replicas)),
         this::sendReport,
         loop::halt);

@@ -28,12 +28,13 @@ final class JoinedShard {
   private final CachedClusterView view;
   private final DataPlane dataPlane;
 
-  record ShardLoad(long counter, boolean isBulk, boolean hasDiskShortage) {
+  record ShardLoad(long counter, boolean isBulk, boolean hasDiskShortage, boolean isDiskFull) {
     ShardLoad combineWith(ShardLoad other) {
       return new ShardLoad(
           counter + other.counter,
           isBulk || other.isBulk,
-          hasDiskShortage || other.hasDiskShortage);
+          hasDiskShortage || other.hasDiskShortage,
+          isDiskFull || other.isDiskFull);
     }
   }
 
@@ -102,7 +103,10 @@ final class JoinedShard {
 
   ShardLoad getLoad() {
     return new ShardLoad(
-        replicas.sumLoadCounters(), dataPlane.hasBulkLoad(), dataPlane.hasDiskShortage());
+        replicas.sumLoadCounters(),
+        dataPlane.hasBulkLoad(),
+        dataPlane.hasDiskShortage(),
+        host.getLogStatus().isDiskFull());
   }
 
   /**

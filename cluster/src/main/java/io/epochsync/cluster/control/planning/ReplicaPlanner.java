@@ -115,16 +115,17 @@ public final class ReplicaPlanner {
       changes.add(placement.cancelMove());
     } else if (observation.hasReached(placement)) {
       changes.add(placement.advanceMove());
-    } else if (joining != null && isNeedlesslyBlocked(placement, joining.node())) {
+    } else if (joining != null && isNeedlesslyStalled(placement, joining.node())) {
       changes.add(placement.cancelMove());
     } else if (joining != null) {
       countMove(placement, joining.node());
     }
   }
 
-  private boolean isNeedlesslyBlocked(Placement placement, int destination) {
+  /** A shortage alone cancels nothing: the move can have caused it, and would do so elsewhere. */
+  private boolean isNeedlesslyStalled(Placement placement, int destination) {
     int source = placement.replacedNode();
-    return observation.isBlocked(placement, destination)
+    return observation.isStalled(placement, destination)
         && (!mustEvacuate(source)
             || findLowestCost(placement, getOtherNodes(placement, source), false) < Long.MAX_VALUE);
   }
@@ -262,7 +263,7 @@ public final class ReplicaPlanner {
       availableDestinations.remove(destination);
     }
     // A move that may never finish must not keep its leader from repairing other groups.
-    if (!observation.isBlocked(placement, destination)) {
+    if (!observation.isStalled(placement, destination)) {
       outgoingCounts.merge(observation.getLeaderNode(placement.group()), 1, Integer::sum);
     }
   }

@@ -7,10 +7,12 @@ import java.util.List;
  * What keeps a running node from taking part in a group.
  *
  * @param hasDiskShortage see {@link io.epochsync.cluster.DataPlane#hasDiskShortage}
+ * @param isDiskFull whether its log takes only the entries that cannot commit without it
  * @param unreachableNodes the peers that have not answered it for several seconds
  */
-public record NodeFaults(boolean hasDiskShortage, List<Integer> unreachableNodes) {
-  public static final NodeFaults NONE = new NodeFaults(false, List.of());
+public record NodeFaults(
+    boolean hasDiskShortage, boolean isDiskFull, List<Integer> unreachableNodes) {
+  public static final NodeFaults NONE = new NodeFaults(false, false, List.of());
 
   static final RecordCodec<NodeFaults> CODEC = RecordCodec.of(NodeFaults.class);
 }

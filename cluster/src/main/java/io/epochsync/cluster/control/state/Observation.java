@@ -115,7 +115,12 @@ public final class Observation {
 
   /** Returns whether a new replica of {@code placement} on {@code node} may never catch up. */
   public boolean isBlocked(Placement placement, int node) {
-    return getNode(node).faults().hasDiskShortage() || hasCutLink(placement, node);
+    return getNode(node).faults().hasDiskShortage() || isStalled(placement, node);
+  }
+
+  /** Returns whether a replica of {@code placement} on {@code node} cannot get its entries now. */
+  public boolean isStalled(Placement placement, int node) {
+    return getNode(node).faults().isDiskFull() || hasCutLink(placement, node);
   }
 
   public @Nullable ReplicaReport findReplica(int group, int node) {
