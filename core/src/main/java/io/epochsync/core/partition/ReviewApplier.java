@@ -22,25 +22,24 @@ public record ReviewApplier(
     Partition partition, Team team, PatientCopy copy, String actor, long timeMillis) {
   /** Applies {@code steps}, after which the home has the totals {@code held}. */
   public void applySteps(List<ReviewStep> steps, HeldTotals held) {
-    boolean hasReleased = false;
-    for (ReviewStep step : StoredReleases.expandSteps(copy, steps, actor)) {
-      switch (step) {
-        case ReviewStep.Release release -> {
-          applyRelease(release);
-          hasReleased = true;
-        }
-        case ReviewStep.ReleaseStored stored ->
-            throw new IllegalStateException("the release of " + stored.key() + " was not expanded");
-        case ReviewStep.Discard(String key) -> discardWrite(key);
-        case ReviewStep.Refuse(String key, long callId) ->
-            copy.appendEntry(JournalEntry.ofRefusal(key, copy.getVersion(), callId));
-      }
-    }
+    long previousVersion = copy.getVersion();
+    StoredReleases.expandSteps(copy, steps, actor, this::applyStep);
     copy.setHeldTotals(held);
     partition.getHeldListing().updateCopy(copy);
     partition.listener.onTeamChanged(team);
-    if (hasReleased && copy.getAssignment().home().isUnassigned()) {
+    if (copy.getVersion() > previousVersion && copy.getAssignment().home().isUnassigned()) {
       startAdmission();
+    }
+  }
+
+  private void applyStep(ReviewStep step) {
+    switch (step) {
+      case ReviewStep.Release release -> applyRelease(release);
+      case ReviewStep.ReleaseStored stored ->
+          throw new IllegalStateException("the release of " + stored.key() + " was not expanded");
+      case ReviewStep.Discard(String key) -> discardWrite(key);
+      case ReviewStep.Refuse(String key, long callId) ->
+          copy.appendEntry(JournalEntry.ofRefusal(key, copy.getVersion(), callId));
     }
   }
 

@@ -8,9 +8,12 @@ import io.epochsync.core.patient.PatientImage;
 import io.epochsync.protocol.Operation;
 import io.epochsync.protocol.OperationScanner;
 import io.epochsync.protocol.Operations;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Queue;
+import java.util.function.Consumer;
 
 /** Converts the steps of a large release to {@link ReviewStep.ReleaseStored}, and back. */
 public final class StoredReleases {
@@ -43,21 +46,25 @@ public final class StoredReleases {
         .toList();
   }
 
-  /** Reverses {@link #compactSteps} for a review of {@code actor}, before any step is applied. */
-  static List<ReviewStep> expandSteps(PatientCopy home, List<ReviewStep> steps, String actor) {
+  /**
+   * Reverses {@link #compactSteps} for a review of {@code actor}, and passes each step to {@code
+   * applier}. It retains no write after its step, because a follower can have a smaller heap than
+   * the leader that accepted the release.
+   */
+  static void expandSteps(
+      PatientCopy home, List<ReviewStep> steps, String actor, Consumer<ReviewStep> applier) {
     List<String> keys = listKeys(steps);
-    if (keys.isEmpty()) {
-      return steps;
+    Queue<HeldMutation> writes = new ArrayDeque<>();
+    if (!keys.isEmpty()) {
+      writes.addAll(home.getImage().readHeldMutations(keys));
+      home.releaseImage();
     }
-    var writes = home.getImage().readHeldMutations(keys).iterator();
-    List<ReviewStep> expanded = new ArrayList<>();
     for (ReviewStep step : steps) {
-      expanded.add(
+      applier.accept(
           step instanceof ReviewStep.ReleaseStored stored
-              ? expandStep(stored, writes.next(), actor)
+              ? expandStep(stored, writes.remove(), actor)
               : step);
     }
-    return expanded;
   }
 
   /** Returns the size of the writes that {@code steps} release. */

@@ -425,19 +425,23 @@ public final class PatientCopy extends PagedValue<PatientCopy.Row> {
     markGrown();
   }
 
+  /** Drops the decoded content, which would otherwise retain the entries that are appended next. */
+  public void releaseImage() {
+    CachedImage.close(image);
+    image = null;
+  }
+
   /** Makes the next checkpoint delete the rows of the content. */
   public void deleteContent() {
     content.captureDeletion(storage.changes.getNextCheckpoint());
-    CachedImage.close(image);
-    image = null;
+    releaseImage();
     discardView();
   }
 
   /** Releases the cached content of a copy that leaves memory or its team. */
   public void unload() {
     isEvicted = true;
-    CachedImage.close(image);
-    image = null;
+    releaseImage();
     discardView();
   }
 
