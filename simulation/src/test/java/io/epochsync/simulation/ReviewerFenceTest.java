@@ -93,6 +93,21 @@ final class ReviewerFenceTest {
 
   @ParameterizedTest
   @EnumSource
+  void reviewOfANonMemberEndsAfterAVersionedRevoke(PageStage stage) {
+    SimulatedSocket socket = startStalledReview(scenario.otherNode, stage, "south");
+
+    scenario.awaitResult(
+        scenario.administrator.repeatChange(
+            "revoke",
+            (node, call) ->
+                node.getAdminService().setMembership(call, "south", REVIEWER, false, 2L),
+            _ -> {}));
+
+    assertThat(resumeReview(scenario.otherNode, socket)).isFalse();
+  }
+
+  @ParameterizedTest
+  @EnumSource
   void reviewArrivesAfterTheRevokeOfAnotherUser(PageStage stage) {
     SimulatedSocket socket = startStalledReview(scenario.otherNode, stage);
 

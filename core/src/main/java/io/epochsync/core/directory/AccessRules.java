@@ -358,29 +358,46 @@ final class AccessRules {
               new UserEntry.SourceVersion(team.name(), membership.sourceVersion()));
     }
     entry.user = user.withSourceVersions(versions);
+    boolean endsReviews = featureLevel.getAsInt() >= FeatureLevel.ATOMIC_CALLS;
     if (teams.contains(team) == membership.isMember()) {
-      return leaveUserUnchanged();
+      // A revoke can overtake its grant, which is then outdated.
+      return endsReviews
+              && !entry.user.listRevokedTeams().equals(user.listRevokedTeams())
+              && !membership.isMember()
+          ? fenceReviews(
+              entry,
+              Lists.union(entry.reviewPartitions, List.of(team.partition())),
+              leaveUserUnchanged())
+          : leaveUserUnchanged();
     }
     List<TeamRef> newTeams =
         membership.isMember() ? Lists.append(teams, team) : Lists.subtract(teams, List.of(team));
     if (entry.suspendedTeams == null) {
       Progress progress = setUserTeams(entry, newTeams);
-      return membership.isMember() ? progress : fenceReviews(entry, progress);
+      return membership.isMember()
+          ? progress
+          : fenceReviews(entry, entry.reviewPartitions, progress);
     }
     entry.suspendedTeams = newTeams;
+    if (endsReviews && !membership.isMember()) {
+      entry.user = entry.user.withFormerTeam(team);
+    }
     return Progress.finish(AccessOutcome.of(AccessOutcome.Status.CHANGED, 0));
   }
 
-  /** Returns the progress of {@code revoke} that also ends the user's reviews in transit. */
-  private Progress fenceReviews(DirectoryEntry entry, Progress revoke) {
-    for (int partition : entry.reviewPartitions) {
+  /**
+   * Returns the progress of {@code revoke} that also ends the user's reviews from {@code
+   * partitions}.
+   */
+  private Progress fenceReviews(DirectoryEntry entry, List<Integer> partitions, Progress revoke) {
+    for (int partition : partitions) {
       sender.sendMessage(partition, new Message.FenceReviews(entry.target.id()));
     }
     return new Progress(
         revoke.outcome(),
-        revoke.awaitedReports() + entry.reviewPartitions.size(),
+        revoke.awaitedReports() + partitions.size(),
         null,
-        Lists.union(revoke.fencePartitions(), entry.reviewPartitions));
+        Lists.union(revoke.fencePartitions(), partitions));
   }
 
   /** Also a suspension that changes nothing is sent, because a restore does not send them. */

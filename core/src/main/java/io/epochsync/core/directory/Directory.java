@@ -82,7 +82,7 @@ public final class Directory {
    * The teams for which a user's review scopes have no effect, and the partitions that a revoke
    * fences.
    */
-  public record ReviewerEntry(List<String> formerTeams, List<Integer> reviewPartitions) {}
+  public record ReviewerEntry(List<String> revokedTeams, List<Integer> reviewPartitions) {}
 
   /** A request that only awaits the fences of {@code partitions}. */
   public record PendingFence(Target target, long requestId, List<Integer> partitions) {}
@@ -160,8 +160,7 @@ public final class Directory {
     DirectoryEntry entry = findEntry(Target.ofUser(user));
     return entry == null
         ? new ReviewerEntry(List.of(), List.of())
-        : new ReviewerEntry(
-            entry.user.formerTeams().stream().map(TeamRef::name).toList(), entry.reviewPartitions);
+        : new ReviewerEntry(entry.user.listRevokedTeams(), entry.reviewPartitions);
   }
 
   /**

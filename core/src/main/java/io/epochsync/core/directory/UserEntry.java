@@ -23,6 +23,22 @@ public record UserEntry(
     return new UserEntry(teams, formerTeams, revokedDevices, versions);
   }
 
+  UserEntry withFormerTeam(TeamRef team) {
+    return new UserEntry(
+        teams, Lists.union(formerTeams, List.of(team)), revokedDevices, sourceVersions);
+  }
+
+  /**
+   * Returns the former teams, and those whose versioned revoke arrived without a grant before it.
+   */
+  List<String> listRevokedTeams() {
+    return Lists.subtract(
+        Lists.union(
+            formerTeams.stream().map(TeamRef::name).toList(),
+            sourceVersions.stream().map(SourceVersion::team).toList()),
+        teams.stream().map(TeamRef::name).toList());
+  }
+
   UserEntry withTeams(List<TeamRef> newTeams) {
     return new UserEntry(
         newTeams,

@@ -104,6 +104,7 @@ final class MessageApplier {
               Target.ofUser(revoke.user()),
               team -> {
                 team.revokeMembership(revoke.user());
+                partition.listener.onUserSuspended(revoke.user());
                 partition.listener.onAccessRevoked(team);
               });
       case Message.RevokeDevices revoke ->

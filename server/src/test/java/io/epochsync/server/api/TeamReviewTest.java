@@ -138,6 +138,27 @@ class TeamReviewTest {
   }
 
   @Test
+  void revokeEndsTheScopeDuringASuspensionAndBeforeItsGrant() throws Exception {
+    TestPatient patient = createConflict();
+    String members = " /v1/admin/teams/" + patient.id + "/members/";
+
+    node.callAsAdmin("PUT /v1/admin/users/suspended/suspension", "");
+    node.callAsAdmin("PUT" + members + "suspended", "");
+    node.callAsAdmin("DELETE" + members + "suspended", "");
+    node.callAsAdmin("DELETE /v1/admin/users/suspended/suspension", "");
+    node.callAsAdmin("DELETE" + members + "overtaken", "{'sourceVersion':2}");
+    node.callAsAdmin("PUT" + members + "overtaken", "{'sourceVersion':1}");
+
+    for (String user : List.of("suspended", "overtaken")) {
+      String token = node.createAdminToken(user, "review:" + patient.id);
+      String read = "GET /v1/admin/patients/" + patient.id + "/held/k";
+      assertThat(node.sendRequest(read, "", token).statusCode()).as(user).isEqualTo(403);
+      node.callAsAdmin("PUT" + members + user, "{'sourceVersion':3}");
+      node.callSuccessfully(read, "", token);
+    }
+  }
+
+  @Test
   void revokeEndsOnlyTheScopeOfItsTeam() throws Exception {
     TestPatient lost = createConflict();
     TestPatient kept = createConflict();

@@ -139,7 +139,7 @@ public final class PatientRead implements GatedTransmission.Sender {
     return reviewer == null
         ? readReplica(replica, state, location, () -> true)
         : new ReviewerFence(router, directories)
-            .authorizeReview(replica, reviewer)
+            .authorizeReview(replica, location.home().name(), reviewer)
             .thenCompose(isAuthorized -> readReplica(replica, state, location, isAuthorized));
   }
 

@@ -23,9 +23,10 @@ import java.util.function.BooleanSupplier;
  * Applies revokes of memberships to reviewers. A review scope has no effect while its user is a
  * former member of its team, whenever the token was issued.
  *
- * <p>A review leaves through the gate of the patient's home, which can be in any partition. The
- * user's directory therefore lists that partition before the first review, and each later revoke
- * fences the listed partitions. Runs on the event loop.
+ * <p>A review leaves through the gate of the patient's home, which can be in any partition. Unless
+ * the home is one of the reviewer's teams, whose revoke fences it anyway, the user's directory
+ * lists that partition before the first review, and each later revoke fences the listed partitions.
+ * Runs on the event loop.
  */
 public record ReviewerFence(PartitionRouter router, Directories directories) {
   public static final PartitionCall<Target, ReviewerEntry> READ_REVIEWER =
@@ -38,7 +39,7 @@ public record ReviewerFence(PartitionRouter router, Directories directories) {
   /** Returns the teams of {@code reviewer}, except those of which the user is a former member. */
   public CompletableFuture<List<String>> listPermittedTeams(Reviewer reviewer) {
     return readEntry(reviewer)
-        .thenApply(entry -> Lists.subtract(reviewer.teams(), entry.formerTeams()));
+        .thenApply(entry -> Lists.subtract(reviewer.teams(), entry.revokedTeams()));
   }
 
   /**
@@ -46,18 +47,19 @@ public record ReviewerFence(PartitionRouter router, Directories directories) {
    * replica} applies the fence of a revoke, which also aborts what has entered its gate.
    */
   public CompletableFuture<BooleanSupplier> authorizeReview(
-      PartitionReplica replica, Reviewer reviewer) {
+      PartitionReplica replica, String home, Reviewer reviewer) {
     AdministratorCache cache = replica.gate.administrators;
     AdministratorCache.Entry cacheEntry = cache.getOrCreateEntry(reviewer.user());
     return readEntry(reviewer)
         .thenCompose(
             entry -> {
-              if (!Collections.disjoint(reviewer.teams(), entry.formerTeams())) {
+              if (!Collections.disjoint(reviewer.teams(), entry.revokedTeams())) {
                 throw new ApiException(
                     ErrorCode.UNAVAILABLE,
                     "the teams of user " + reviewer.user() + " changed during the review");
               }
-              if (entry.reviewPartitions().contains(replica.partition)) {
+              if (reviewer.teams().contains(home)
+                  || entry.reviewPartitions().contains(replica.partition)) {
                 return completedFuture(() -> cache.containsEntry(reviewer.user(), cacheEntry));
               }
               return directories
@@ -65,7 +67,7 @@ public record ReviewerFence(PartitionRouter router, Directories directories) {
                       Target.ofUser(reviewer.user()),
                       reviewer.user(),
                       new AccessOperation.AddReviewPartition(replica.partition))
-                  .thenCompose(_ -> authorizeReview(replica, reviewer));
+                  .thenCompose(_ -> authorizeReview(replica, home, reviewer));
             });
   }
 
