@@ -93,6 +93,20 @@ final class SuspendedAdministratorTest {
     assertThat(findRefusal(survivor.authorizeOperator("operator", 1_000))).isNull();
   }
 
+  @Test
+  void operatorIsRefusedWhileNoReplicaAnswers() {
+    Scenario single =
+        new Scenario(new ClusterShape(3, 1, 1, 1 << 20, 1L << 30, Long.MAX_VALUE, 300_000));
+    single.awaitResult(single.administrator.setSuspension(LEAVER, true));
+    single.leader.pauseProcess();
+
+    CompletableFuture<Void> check =
+        single.otherNode.getProcess().getAdminService().authorizeOperator(LEAVER, 1_000);
+
+    String refusal = single.awaitResult(check.handle((_, failure) -> String.valueOf(failure)));
+    assertThat(refusal).contains("no replica has answered");
+  }
+
   private ErrorCode findRefusal(CompletableFuture<?> call) {
     return scenario.awaitResult(
         call.handle(

@@ -5,12 +5,15 @@ import io.epochsync.cluster.RpcTypes;
 import io.epochsync.cluster.data.replica.PartitionReplica;
 import io.epochsync.cluster.data.routing.Directories;
 import io.epochsync.consensus.PeerRpc;
+import io.epochsync.consensus.UnavailableException;
 import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.directory.Directory;
 import io.epochsync.core.model.PartitionTable;
 import io.epochsync.core.model.RecordCodec;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /**
  * Asks every reachable replica whether a user is suspended. It needs no leader, so a replica's
@@ -23,7 +26,14 @@ public record SuspensionPoll(
     PartitionTable<PartitionReplica> replicas) {
   private static final long TIMEOUT_MILLIS = 1_000;
   private static final RecordCodec<String> REQUEST_CODEC = RecordCodec.of(String.class);
-  private static final RecordCodec<Boolean> RESPONSE_CODEC = RecordCodec.of(Boolean.class);
+  private static final RecordCodec<Answer> RESPONSE_CODEC = RecordCodec.of(Answer.class);
+
+  /** A later constant overrides the earlier ones. */
+  private enum Answer {
+    UNKNOWN,
+    ACTIVE,
+    SUSPENDED
+  }
 
   public void registerHandler() {
     rpc.registerHandler(
@@ -32,7 +42,7 @@ public record SuspensionPoll(
             searchReplicas(REQUEST_CODEC.decode(request)).thenApply(RESPONSE_CODEC::encode));
   }
 
-  /** Returns whether any replica has a suspension of {@code user}. */
+  /** Returns whether any replica has a suspension of {@code user}. Fails if no replica answers. */
   CompletableFuture<Boolean> findSuspension(String user) {
     byte[] request = REQUEST_CODEC.encode(user);
     return Futures.callAll(
@@ -40,18 +50,36 @@ public record SuspensionPoll(
             node ->
                 rpc.callAllShards(node, RpcTypes.FIND_SUSPENSION, request, TIMEOUT_MILLIS)
                     .exceptionally(_ -> List.of()))
-        .thenApply(nodes -> nodes.stream().flatMap(List::stream).anyMatch(RESPONSE_CODEC::decode));
+        .thenApply(
+            nodes -> {
+              Answer answer =
+                  mergeAnswers(nodes.stream().flatMap(List::stream).map(RESPONSE_CODEC::decode));
+              if (answer == Answer.UNKNOWN) {
+                throw new UnavailableException(
+                    "no replica has answered whether user " + user + " is suspended");
+              }
+              return answer == Answer.SUSPENDED;
+            });
   }
 
-  private CompletableFuture<Boolean> searchReplicas(String user) {
+  /** The query of a replica that is still loading throws at once. */
+  private CompletableFuture<Answer> searchReplicas(String user) {
     return Futures.callAll(
             List.copyOf(replicas.values()),
             replica ->
-                replica
-                    .loader
-                    .runQuery(state -> isSuspended(replica.partition, state.getDirectory(), user))
-                    .exceptionally(_ -> false))
-        .thenApply(answers -> answers.contains(true));
+                CompletableFuture.completedFuture(replica.loader)
+                    .thenCompose(
+                        loader ->
+                            loader.runQuery(
+                                state ->
+                                    isSuspended(replica.partition, state.getDirectory(), user)))
+                    .thenApply(isSuspended -> isSuspended ? Answer.SUSPENDED : Answer.ACTIVE)
+                    .exceptionally(_ -> Answer.UNKNOWN))
+        .thenApply(answers -> mergeAnswers(answers.stream()));
+  }
+
+  private static Answer mergeAnswers(Stream<Answer> answers) {
+    return answers.max(Comparator.naturalOrder()).orElse(Answer.UNKNOWN);
   }
 
   /** Only the user's own directory has a suspension from release 0.3.0 or from a backup. */
