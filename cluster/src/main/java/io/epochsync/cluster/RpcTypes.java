@@ -39,6 +39,7 @@ public final class RpcTypes {
   public static final int COUNT_HELD_WRITES = 150;
   public static final int READ_REVIEW_ACCESS = 151;
   public static final int READ_REVIEWER = 159;
+  public static final int FIND_ORIGINAL_PURGE = 158;
   public static final int LIST_AWAITING_WRITES = 152;
   public static final int CHECK_LATE_NOTES = 153;
   public static final int READ_LATE_NOTE_SETTING = 154;

@@ -137,6 +137,7 @@ final class ShardDataPlane implements DataPlane {
           NodeExportService.START_SNAPSHOT,
           NodeExportService.READ_SETTING,
           Purges.READ,
+          Purges.FIND_ORIGINAL,
           Purges.FIND_BACKUP_EXPIRY,
           PurgeListing.LIST,
           AuditTrail.LIST,

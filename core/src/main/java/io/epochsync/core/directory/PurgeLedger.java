@@ -15,6 +15,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -49,6 +50,13 @@ public final class PurgeLedger {
   private final PagedMap<Key, RowValue<Key>> idIndex;
   private final PagedMap<Key, RowValue<Key>> timeIndex;
   private final PagedMap<Key, RowValue<Key>> missingRecordIndex;
+
+  /**
+   * The restored purges of this directory's patients whose IDs name other partitions, by request
+   * hash.
+   */
+  private final PagedMap<Key, RowValue<Key>> aliasIndex;
+
   private final NavigableMap<Long, Purge> unerasedBySequence = new TreeMap<>();
 
   /** For each purge whose row is missing or outdated, work that returns its current state. */
@@ -75,6 +83,7 @@ public final class PurgeLedger {
     idIndex = createIndex("id");
     timeIndex = createIndex("time");
     missingRecordIndex = createIndex("missing");
+    aliasIndex = createIndex("alias");
   }
 
   public long getPurgeCount() {
@@ -163,6 +172,32 @@ public final class PurgeLedger {
     for (String record : purge.listMissingRecords()) {
       store.attempt(prefetch, () -> wasMissing(purge.patient(), record));
     }
+  }
+
+  /** Makes {@link #findOriginalId} return {@code id}. */
+  public void restoreAlias(String id, String patient, List<String> missingRecords) {
+    aliasIndex.put(new Key(formatAliasPrefix(id) + id).toValue());
+    for (String record : missingRecords) {
+      missingRecordIndex.put(new Key(formatRecordKey(patient, record)).toValue());
+    }
+  }
+
+  /** Looks up what {@link #restoreAlias} will read. */
+  public void prefetchAlias(
+      Prefetch prefetch, String id, String patient, List<String> missingRecords) {
+    store.attempt(prefetch, () -> aliasIndex.find(formatAliasPrefix(id) + id));
+    missingRecords.forEach(record -> store.attempt(prefetch, () -> wasMissing(patient, record)));
+  }
+
+  /**
+   * Returns the ID that the request of {@code id} had before a restore into other partitions, or
+   * null.
+   */
+  public @Nullable String findOriginalId(String id) {
+    String prefix = formatAliasPrefix(id);
+    Iterator<RowValue<Key>> aliases = aliasIndex.streamValuesAfter(prefix).iterator();
+    String key = aliases.hasNext() ? aliases.next().getKey() : "";
+    return key.startsWith(prefix) && !containsPurge(id) ? key.substring(prefix.length()) : null;
   }
 
   void load(Store source) {
@@ -271,6 +306,10 @@ public final class PurgeLedger {
       unerasedBySequence.put(purge.sequence(), purge);
       checkpoint.putRow(unerasedKey, KEY_CODEC, new Key(purge.id()));
     }
+  }
+
+  private static String formatAliasPrefix(String id) {
+    return id.substring(id.indexOf('-') + 1) + " ";
   }
 
   private boolean wasMissing(String patient, String record) {

@@ -47,6 +47,10 @@ public sealed interface RestoreItem {
   /** A purge whose data the cluster has never had. */
   record ErasedPurge(Purge purge) implements RestoreItem {}
 
+  /** For the directory of {@code patient}: a purge whose ID names another partition. */
+  record PurgeAlias(String id, String patient, List<String> missingRecords)
+      implements RestoreItem {}
+
   /** The audit event with the partition's {@code sequence} number. */
   record AuditEntry(long sequence, AuditEvent event) implements RestoreItem {}
 

@@ -187,6 +187,11 @@ record CommandPrefetcher(
       case RestoreItem.DirectoryUser entry -> prefetchTarget(Target.ofUser(entry.listing().user()));
       case RestoreItem.ErasedPurge erased ->
           partition.getDirectory().getPurgeLedger().prefetchRestore(prefetch, erased.purge());
+      case RestoreItem.PurgeAlias alias ->
+          partition
+              .getDirectory()
+              .getPurgeLedger()
+              .prefetchAlias(prefetch, alias.id(), alias.patient(), alias.missingRecords());
       case RestoreItem.DeviceStore store -> prefetchDevice(store.sync());
       case RestoreItem.TeamMember _,
           RestoreItem.BackupReport _,

@@ -74,6 +74,10 @@ final class RestoreApplier {
               .getPurgeLedger()
               .restorePurge(
                   purge, partition.getFeatureLevel() < FeatureLevel.ATOMIC_CALLS ? 0 : timeMillis);
+      case RestoreItem.PurgeAlias alias ->
+          directory
+              .getPurgeLedger()
+              .restoreAlias(alias.id(), alias.patient(), alias.missingRecords());
       case RestoreItem.AuditEntry(long sequence, AuditEvent event) -> {
         if (sequence == partition.getAuditLog().getEntryCount()) {
           partition.getAuditLog().append(event);

@@ -315,6 +315,12 @@ public final class RestorePlanner {
     addItem(
         Purge.findPartition(purge.id(), partitionCount).orElseThrow(),
         new RestoreItem.ErasedPurge(purge.withTeams(mapTeams(purge.patient(), purge.teams()))));
+    int directory = getDirectory(purge.patient());
+    if (!purge.id().startsWith(directory + "-")) {
+      addItem(
+          directory,
+          new RestoreItem.PurgeAlias(purge.id(), purge.patient(), purge.listMissingRecords()));
+    }
   }
 
   private void planStore(DeviceSync sync) {

@@ -8,6 +8,7 @@ import io.epochsync.cluster.RpcTypes;
 import io.epochsync.cluster.api.AdminCall;
 import io.epochsync.cluster.api.AdminService;
 import io.epochsync.cluster.api.ApiCalls;
+import io.epochsync.cluster.control.state.HistoryRecord;
 import io.epochsync.cluster.data.erasure.DeviceConfirmations;
 import io.epochsync.cluster.data.erasure.SweepCoordinator;
 import io.epochsync.cluster.data.erasure.SweepPreparation;
@@ -17,6 +18,7 @@ import io.epochsync.cluster.data.routing.PartitionCall;
 import io.epochsync.cluster.data.routing.PartitionRouter;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.core.directory.AccessOperation;
+import io.epochsync.core.directory.AccessOutcome;
 import io.epochsync.core.directory.AccessResult;
 import io.epochsync.core.directory.LegalHold;
 import io.epochsync.core.directory.PatientEntry;
@@ -37,12 +39,21 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Starts purges and reports their progress. Owned by the event loop. */
 public final class Purges {
   public static final PartitionCall<Query, Answer> READ =
       PartitionCall.create(RpcTypes.READ_PURGE, Query.class, Answer.class, Purges::readInPartition);
+
+  public static final PartitionCall<Query, Original> FIND_ORIGINAL =
+      PartitionCall.createQuery(
+          RpcTypes.FIND_ORIGINAL_PURGE,
+          Query.class,
+          Original.class,
+          (state, query) ->
+              new Original(state.getDirectory().getPurgeLedger().findOriginalId(query.purge)));
 
   public static final PartitionCall<WriteQuery, WriteAnswer> FIND_DISCARDED_WRITE =
       PartitionCall.createQuery(
@@ -109,6 +120,8 @@ public final class Purges {
 
   record Answer(@Nullable Purge purge) {}
 
+  record Original(@Nullable String purge) {}
+
   record WriteQuery(String home, String patient, String key) {}
 
   /** {@code authorHash} is null if the write was never held in this history. */
@@ -128,6 +141,41 @@ public final class Purges {
   }
 
   CompletableFuture<AccessResult> purge(AdminCall call, AdminService.PurgeRequest request) {
+    return runUnlessRestored(request, () -> runPurge(call, request));
+  }
+
+  CompletableFuture<AccessResult> previewPurge(AdminService.PurgeRequest request) {
+    return runUnlessRestored(request, () -> runPreview(request));
+  }
+
+  /**
+   * Returns the result of a repeat if a backup with another number of partitions had {@code
+   * request}, under an ID that its directory would not recognize. Otherwise runs {@code call}.
+   */
+  private CompletableFuture<AccessResult> runUnlessRestored(
+      AdminService.PurgeRequest request, Supplier<CompletableFuture<AccessResult>> call) {
+    if (view.getHistory().restores().stream().noneMatch(HistoryRecord.Restore::isLogical)) {
+      return call.get();
+    }
+    Query query = new Query(createOperation(request).purge());
+    return router
+        .callLeader(directories.getPartition(request.patient()), FIND_ORIGINAL, query)
+        .thenCompose(
+            original ->
+                original.purge == null
+                    ? call.get()
+                    : readPurge(original.purge)
+                        .thenApply(
+                            purge ->
+                                new AccessResult(
+                                    new AccessOutcome(
+                                        AccessOutcome.Status.UNCHANGED, 0, purge.id()),
+                                    List.of(),
+                                    purge.listMissingRecords())));
+  }
+
+  private CompletableFuture<AccessResult> runPurge(
+      AdminCall call, AdminService.PurgeRequest request) {
     // A restore can have lost the discard, and a tablet would then replay the write.
     CompletableFuture<?> preparation =
         view.getHistory().isClosed()
@@ -165,7 +213,7 @@ public final class Purges {
         : CompletableFuture.allOf();
   }
 
-  CompletableFuture<AccessResult> previewPurge(AdminService.PurgeRequest request) {
+  private CompletableFuture<AccessResult> runPreview(AdminService.PurgeRequest request) {
     String patient = request.patient();
     AccessOperation.PurgePatient purge = createOperation(request);
     boolean isClosed = view.getHistory().isClosed();
