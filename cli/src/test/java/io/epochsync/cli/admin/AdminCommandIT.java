@@ -87,20 +87,22 @@ final class AdminCommandIT {
       quoteCharacter = '"',
       textBlock =
           """
-          admin       | 'body':{'refrence':'7'} | 0
-          admin       | 'body':{'refrence':'7'} | 2500
-          admin       | 'bdy':{}                | 0
-          admin:purge | 'body':{}               | 0
-          admin:purge | 'body':{}               | 2500
+          admin       | PUT  | 'body':{'refrence':'7'} | 0
+          admin       | PUT  | 'body':{'refrence':'7'} | 2500
+          admin       | PUT  | 'bdy':{}                | 0
+          admin:purge | PUT  | 'body':{}               | 0
+          admin:purge | PUT  | 'body':{}               | 2500
+          admin       | POST | 'body':{}               | 0
+          admin       | put  | 'body':{}               | 2500
           """)
-  void batchPurgesNothingAfterARefusedLegalHold(String scope, String member, int distance)
-      throws IOException {
+  void batchPurgesNothingAfterARefusedLegalHold(
+      String scope, String method, String member, int distance) throws IOException {
     String patient = UUID.randomUUID().toString();
     admin.runSuccessfully("patient assign " + patient + " north");
     Path file =
         writeLines(
-            "{'method':'PUT','path':'/v1/admin/patients/%s/legal-hold',%s}\n"
-                    .formatted(patient, member)
+            "{'method':'%s','path':'/v1/admin/patients/%s/legal-hold',%s}\n"
+                    .formatted(method, patient, member)
                 + "{}\n".repeat(distance)
                 + "{'method':'POST','path':'/v1/admin/purges','body':{'scope':'patient','patient':'%s'}}"
                     .formatted(patient));

@@ -34,6 +34,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One run of {@code POST /v1/admin/batch}. Teams are created first. The other calls form one
@@ -58,7 +59,8 @@ final class Batch {
   private final AtomicLong responseBytes = new AtomicLong();
   private volatile boolean hasUnfinishedTeamCreation;
 
-  private record Call(int index, Request request) {}
+  /** {@code refusal} is the error of a legal hold that has the wrong method. */
+  private record Call(int index, Request request, @Nullable ApiException refusal) {}
 
   private Batch(int requestCount, AdminService service, Executor workers) {
     this.service = service;
@@ -90,8 +92,14 @@ final class Batch {
     for (int index = 0; index < elements.size(); index++) {
       Parameters element = elements.get(index);
       try {
-        Router.Match match =
-            router.findRoute(element.getString("method"), element.getString("path"));
+        Router.Match match;
+        ApiException refusal = null;
+        try {
+          match = router.findRoute(element.getString("method"), element.getString("path"));
+        } catch (ApiException error) {
+          match = findLegalHoldRoute(router, element.getString("path"), error);
+          refusal = error;
+        }
         Request part =
             new Request(
                 match,
@@ -106,7 +114,7 @@ final class Batch {
         if (!placesLegalHold(part)) {
           match.route().authorize(requireNonNull(request.principal()));
         }
-        batch.addCall(new Call(index, part));
+        batch.addCall(new Call(index, part, refusal));
       } catch (ApiException error) {
         batch.responses[index] =
             Response.createProblem(
@@ -194,6 +202,9 @@ final class Batch {
 
   /** A refusal is stored before a successor runs, so that no repeat runs the two in reverse. */
   private CompletableFuture<Response> runCall(Call call, boolean hasSuccessor) {
+    if (call.refusal != null) {
+      throw call.refusal;
+    }
     Request request = call.request;
     Principal principal = requireNonNull(request.principal());
     // A token that has the scope and has expired since the start must get 503, and not 401.
@@ -245,8 +256,25 @@ final class Batch {
         || status == ErrorCode.CONFLICT.getHttpStatus();
   }
 
+  /** Returns the legal hold that a call with {@code path} can mean, or throws {@code refusal}. */
+  static Router.Match findLegalHoldRoute(Router router, String path, ApiException refusal) {
+    Router.Match match;
+    try {
+      match = router.findRoute("PUT", path);
+    } catch (ApiException _) {
+      throw refusal;
+    }
+    if (!placesLegalHold(match.route())) {
+      throw refusal;
+    }
+    return match;
+  }
+
   static boolean placesLegalHold(Request request) {
-    Route route = request.match().route();
+    return placesLegalHold(request.match().route());
+  }
+
+  private static boolean placesLegalHold(Route route) {
     return route.method().equals("PUT") && route.segments().getLast().equals("legal-hold");
   }
 

@@ -70,11 +70,19 @@ public final class BatchOrder {
   private @Nullable Call parseCall(String method, String path, byte[] body) {
     try {
       Request request =
-          new Request(router.findRoute(method, path), null, "", "", null, body, null, () -> false);
+          new Request(findRoute(method, path), null, "", "", null, body, null, () -> false);
       return new Call(
           AccessRoutes.findTarget(request), listTeams(request), Batch.placesLegalHold(request));
     } catch (ApiException _) {
       return null;
+    }
+  }
+
+  private Router.Match findRoute(String method, String path) {
+    try {
+      return router.findRoute(method, path);
+    } catch (ApiException refusal) {
+      return Batch.findLegalHoldRoute(router, path, refusal);
     }
   }
 
