@@ -28,6 +28,9 @@ After those 3 s the leader served, and acknowledged the revoke of a lost grant a
 - A revoke or assignment is acknowledged only after the comparison with its team's partition, and the revoke of a device after all. Any lost assignment has passed the home that the directory knows.
 - The restart guard reports a majority of empty logs, and the record keeps that across elections and restarts. Such a partition serves nothing until every peer is compared.
 
+The first record had a map entry for each pair of partitions. An independent tester (a model) exhausted a heap of 700 MiB with 4,096 partitions on one node. It is now a bit set, with
+only the sequences above 0 (`UncheckedPeersTest`). A start still logs each compared pair, which was 58 MB for 2,048 partitions on one node.
+
 ## What remains
 
 A partition with old copies on a majority of its disks still serves what it has. A team that has lost a revoke then serves that user, and a directory that has lost a patient creates it again.
