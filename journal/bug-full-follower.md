@@ -8,12 +8,15 @@ although it must store them all before it acknowledges a revoke.
 **Fix.**
 
 - The limit is 32 MiB, and `ShortageGuard` refuses new data down to it.
-- Leaders tell a full node how many bytes they withhold. At a sixteenth of its free space above 64 MiB, its partitions refuse new data, mirrored writes and handoffs.
+- Leaders tell a full node how many bytes they withhold. At a sixteenth of its free space above 64 MiB, its partitions refuse new data, mirrored writes and large handoffs to several teams.
 - A leader sends the withheld entries before a sweep erases them from its log, because the follower has no space for a snapshot.
 - A full node that is not required postpones its own sweep.
 
 **Failed attempts.** A limit of 128 MiB, which the missed entries of the case exceeded. A backlog of a quarter of the free space: after a sweep, 80 MB of entries left 22 MiB.
 With a sixteenth, the follower's own sweep still filled its disk for two seconds.
+
+**Two regressions,** which an independent tester (a model) found. The full backlog also refused moves and discharges, which now continue and can exceed it. And a sweep sent a backlog
+that did not fit, which filled the disk; the follower now announces whether it fits twice.
 
 **Rejected.** Refusing pushes as soon as one follower lacks disk, which also stops a small load that it can catch up on. A follower that votes with only the end of the log: the loss
 of the leader would then need a new kind of recovery.

@@ -6,6 +6,9 @@ An independent tester (a model) found it. With 300 MiB free, a patient of 900 kB
 - **Fix.** A waiting handoff asks the directory each second whether a purge, a legal hold or the removal of a team is queued. If so, it sends only the new home's copy,
   down to 112 MiB of free space, and commits `CancelHandoff`. Each mirror decides whether it has all chunks, and otherwise reports its absence. The home stays pending, so
   it takes no write. The directory runs the queue, and `AwaitCopies` then resumes the handoff and answers the original call.
+- **Two gaps.** An independent tester (a model) found both. The removal of a patient's only team was not urgent, although a former mirror serves its copy
+  while it awaits the home's; now only a move is exempt. And each repeat of the call resumed the handoff in turn, so 60 repeats delayed a purge by over 200 s; `AwaitCopies` now
+  lets an urgent request pass without a handoff.
 - **Rejected.** Refusing the reassignment before it starts: its removals must take effect, and its repeat would have a used key and source version. Cancelling the new home's copy for
   the purge of a whole patient: that deletes the only copy before the purge has passed the legal hold.
 - **Tests.** `WaitingHandoffTest`, `CanceledHandoffTest` with random orders of operations, cancellations and restarts, the simulation's seeds from 1000000000 on, and

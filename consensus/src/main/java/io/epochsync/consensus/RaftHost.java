@@ -46,6 +46,12 @@ public interface RaftHost {
   boolean isMissingEntries();
 
   /**
+   * Sets whether the full disk of {@code node} has space for the entries that leaders withhold from
+   * it. Only then does it get them before their erasure.
+   */
+  void setBacklogSpace(int node, boolean hasSpace);
+
+  /**
    * Returns the groups that have a replica in the write-ahead log, with that replica's identity.
    */
   SortedMap<Integer, Member> getStoredGroups();

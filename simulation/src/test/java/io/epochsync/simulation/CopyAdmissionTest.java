@@ -8,7 +8,7 @@ import io.epochsync.cluster.api.AdminService;
 import io.epochsync.cluster.api.HeldWriteService;
 import io.epochsync.cluster.data.DiskSpace;
 import io.epochsync.cluster.data.Shortage;
-import io.epochsync.consensus.runtime.EventLoop;
+import io.epochsync.consensus.simulated.SimulatedNetwork;
 import io.epochsync.protocol.Field;
 import io.epochsync.protocol.Mutation;
 import io.epochsync.protocol.MutationResult;
@@ -174,14 +174,11 @@ final class CopyAdmissionTest {
       assertApplied("single", Operation.create("photo" + index, createPhoto(900_000)));
     }
     setSpareBytes(100 * SPACE_FOR_ONE_WRITE, scenario.cluster.getNodes());
+    // The 25 chunks then take longer than an announcement of the space.
     scenario
         .cluster
-        .getNodes()
-        .forEach(
-            node ->
-                node.getMachine()
-                    .getLoop()
-                    .setJobDurationMicros(EventLoop.Priority.LOG_WRITE, 200_000));
+        .getNetwork()
+        .setConditions(new SimulatedNetwork.Conditions(200_000, 0, 0, 0, 0));
     CompletableFuture<?> assignment =
         scenario.administrator.assignPatient("single", List.of("south"));
     long appliedIndex = getAppliedIndex();

@@ -46,6 +46,7 @@ final class RefusalTest {
   @Test
   void backlogOfAFullFollowerLimitsNewDataUntilItHasSpace() {
     scenario.otherNode.getMachine().getDisk().limitFreeBytes(2_000);
+    scenario.cluster.getNodes().forEach(node -> node.setDiskSpace(new DiskSpace(1 << 30, 100_000)));
     scenario.otherNode.setDiskSpace(new DiskSpace(20_000, 100_000));
     setShortage(DISK_SHORTAGE, scenario.otherNode);
     scenario.awaitResult(scenario.pushRecord(scenario.leader, "p1", "first"));
@@ -58,6 +59,7 @@ final class RefusalTest {
               }
             })
         .hasMessageContaining("has no space to catch up on more log entries");
+    scenario.awaitResult(scenario.administrator.assignPatient("p2", List.of("south")));
     scenario.awaitResult(scenario.administrator.revokeDevice(Scenario.NURSE));
 
     scenario.otherNode.getMachine().getDisk().removeSpaceLimit();

@@ -168,6 +168,36 @@ final class WaitingHandoffTest {
   }
 
   @Test
+  void mirrorThatAwaitsItsTakeoverLosesThePatient() {
+    setSpareBytes(10 * RESERVE_BYTES);
+    scenario.awaitResult(scenario.administrator.assignPatient("large", List.of("south")));
+    scenario.awaitResult(scenario.administrator.assignPatient("large", List.of("south", "north")));
+    setSpareBytes(0);
+    startHandoff("north");
+
+    var _ = scenario.administrator.assignPatient("large", List.of("east"));
+    scenario.scheduler.runFor(5_000);
+
+    DirectReader reader = new DirectReader(scenario.cluster, Scenario.NURSE, "north");
+    assertThat(scenario.pullEvents(reader, scenario.leader))
+        .noneMatch(event -> event.contains("large"));
+  }
+
+  @Test
+  void repeatsOfTheReassignmentStartNoHandoffsBeforeAPurge() {
+    for (int count = 0; count < 100; count++) {
+      var _ = scenario.administrator.assignPatient("large", List.of("north", "south"));
+    }
+    scenario.scheduler.runFor(5_000);
+    purgePatient("large", "chart");
+    long startMillis = scenario.scheduler.getTimeMillis();
+
+    purgePatient("large", "other");
+
+    assertThat(scenario.scheduler.getTimeMillis() - startMillis).isLessThan(3_000);
+  }
+
+  @Test
   void reassignmentIsUndoneWithoutSpace() {
     CompletableFuture<?> assignment = startHandoff("north", "south", "east");
 
@@ -191,7 +221,10 @@ final class WaitingHandoffTest {
                     .discardHeldWrites(AdminCall.of("admin"), "large", List.of("held"), null)));
     startHandoff("south");
 
-    assertErased(purgePatient("large", HeldWrite.createPurgeId("held")));
+    String purge = purgePatient("large", HeldWrite.createPurgeId("held"));
+    startHandoff("east");
+
+    assertErased(purge);
   }
 
   @Test

@@ -208,6 +208,11 @@ public final class CopyAdmission {
     boolean isSmall = remaining.teams().size() * remaining.byteCount() <= MAX_SMALL_HANDOFF_BYTES;
     Floor floor = isUrgent ? Floor.URGENT : isSmall ? Floor.SMALL : Floor.LARGE;
 
+    // One full node must not stop moves, discharges and small reassignments.
+    if (floor == Floor.LARGE && remaining.teams().size() > 1) {
+      requireAcceptance(remaining);
+    }
+
     // A handoff that cannot finish must not use the space of those that can.
     requireSpareBytes(remaining, floor);
     try {
@@ -230,9 +235,6 @@ public final class CopyAdmission {
   }
 
   private void requireSpareBytes(Copies copies, Floor floor) {
-    if (floor != Floor.URGENT) {
-      requireAcceptance(copies);
-    }
     Map<Integer, Long> bytesByNode = new HashMap<>();
     copies.teams().forEach(team -> addBytes(bytesByNode, team.partition(), copies.byteCount()));
     reserveBytes(bytesByNode, new HashMap<>(), floor::getSpareBytes).release();

@@ -77,7 +77,10 @@ public final class ShortageGuard {
 
   /** {@code shortage} is null if it has ended. */
   private record Announcement(
-      @Nullable Shortage shortage, boolean isRequired, boolean hasFullBacklog) {}
+      @Nullable Shortage shortage,
+      boolean isRequired,
+      boolean hasFullBacklog,
+      boolean hasBacklogSpace) {}
 
   private record Response(boolean isRequired, long withheldBytes) {}
 
@@ -197,6 +200,7 @@ public final class ShortageGuard {
   }
 
   private void recordAnnouncement(int node, Announcement announcement) {
+    host.setBacklogSpace(node, announcement.hasBacklogSpace);
     if (announcement.shortage == null) {
       shortagesByNode.remove(node);
     } else {
@@ -232,11 +236,24 @@ public final class ShortageGuard {
 
   /** A refusal would save nothing if the backlog already exceeds the free space. */
   private boolean hasFullBacklog(DiskSpace space) {
-    long withheldBytes = withheldBytesByNode.values().stream().mapToLong(Long::longValue).sum();
-    long usableBytes = space.freeBytes() - space.reserveBytes() / BACKLOG_RESERVE_DIVISOR;
-    return withheldBytes > 0
-        && BACKLOG_SPACE_FACTOR * withheldBytes > usableBytes
-        && withheldBytes < space.freeBytes();
+    long backlogBytes = sumBacklogBytes();
+    return backlogBytes > 0
+        && BACKLOG_SPACE_FACTOR * backlogBytes > getUsableBytes(space)
+        && backlogBytes < space.freeBytes();
+  }
+
+  /** Returns whether this node's backlog is known, and fits its log and its store once each. */
+  private boolean hasBacklogSpace(DiskSpace space) {
+    long backlogBytes = sumBacklogBytes();
+    return backlogBytes > 0 && 2 * backlogBytes < getUsableBytes(space);
+  }
+
+  private long sumBacklogBytes() {
+    return withheldBytesByNode.values().stream().mapToLong(Long::longValue).sum();
+  }
+
+  private static long getUsableBytes(DiskSpace space) {
+    return space.freeBytes() - space.reserveBytes() / BACKLOG_RESERVE_DIVISOR;
   }
 
   /** Counts the voters that keep up with the log and have the disk space to continue. */
@@ -268,7 +285,9 @@ public final class ShortageGuard {
                 shortage,
                 canStoreEntries && !requiringNodes.isEmpty(),
                 canStoreEntries
-                    && config.disk().findSpace().filter(this::hasFullBacklog).isPresent()));
+                    && config.disk().findSpace().filter(this::hasFullBacklog).isPresent(),
+                canStoreEntries
+                    && config.disk().findSpace().filter(this::hasBacklogSpace).isPresent()));
     requiringNodes.retainAll(view.getNodes());
     withheldBytesByNode.keySet().retainAll(view.getNodes());
     for (int node : view.getNodes()) {

@@ -39,6 +39,7 @@ final class LogCompactor {
   private final Map<Integer, Replica> replicas;
   private final List<Erasure> erasures = new ArrayList<>();
   private final Set<Integer> busyGroups = new HashSet<>();
+  private final Set<Integer> nodesWithBacklogSpace = new HashSet<>();
   private int targetSegment;
   private long roundStartMillis;
   private boolean isDeleting;
@@ -57,6 +58,14 @@ final class LogCompactor {
         new Erasure(lastSegment, context.getActiveMillis(), new CompletableFuture<>());
     erasures.add(erasure);
     return erasure.future();
+  }
+
+  void setBacklogSpace(int node, boolean hasSpace) {
+    if (hasSpace) {
+      nodesWithBacklogSpace.add(node);
+    } else {
+      nodesWithBacklogSpace.remove(node);
+    }
   }
 
   /** Continues the work. Call it periodically. */
@@ -115,7 +124,9 @@ final class LogCompactor {
       wal.endSegment(erasure.lastSegment());
       for (Replica replica : replicas.values()) {
         long lastIndex = replica.getLog().findLastIndexBefore(erasure.lastSegment() + 1);
-        replica.getLinks().forEach(link -> link.prepareErasure(lastIndex));
+        replica.getLinks().stream()
+            .filter(link -> nodesWithBacklogSpace.contains(link.getMember().node()))
+            .forEach(link -> link.prepareErasure(lastIndex));
       }
       preferredSegment = Math.max(preferredSegment, erasure.lastSegment() + 1);
       if (isGraceOver(erasure.startMillis())) {

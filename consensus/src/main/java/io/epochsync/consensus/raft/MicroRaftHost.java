@@ -107,6 +107,11 @@ final class MicroRaftHost implements RaftHost {
   }
 
   @Override
+  public void setBacklogSpace(int node, boolean hasSpace) {
+    compactor.setBacklogSpace(node, hasSpace);
+  }
+
+  @Override
   public boolean isMissingEntries() {
     return wal.isMissingEntries();
   }

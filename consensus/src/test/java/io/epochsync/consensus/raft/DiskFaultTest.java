@@ -60,11 +60,23 @@ final class DiskFaultTest {
     follower.machine.getDisk().limitFreeBytes(2_000);
     cluster.scheduler.runFor(3_000);
     long index = cluster.writeEntries(1);
+    leader.getHost().setBacklogSpace(2, true);
     cluster.await(leader.getHost().eraseLog(0, index));
 
     cluster.getNode(1).machine.killProcess();
     cluster.scheduler.runFor(3_000);
     assertThat(cluster.writeEntries(1)).isEqualTo(index + 1);
+  }
+
+  @Test
+  void followerWithoutSpaceForItsMissedEntriesDoesNotGetThemBeforeTheirErasure() {
+    follower.machine.getDisk().limitFreeBytes(2_000);
+    cluster.scheduler.runFor(3_000);
+    long index = cluster.writeEntries(1);
+
+    cluster.await(leader.getHost().eraseLog(0, index));
+
+    assertThat(follower.getReplica().getStatus().lastIndex()).isLessThan(index);
   }
 
   @Test

@@ -270,9 +270,12 @@ final class AccessRules {
         outcome, teams.size() + (int) evictionCount, lost.isEmpty() ? null : home, fenced);
   }
 
-  /** Does nothing if a later assignment or a purge has made the missing copies unnecessary. */
+  /**
+   * Does nothing if a later assignment or a purge has made the missing copies unnecessary. Nor does
+   * it delay an urgent request, behind which the directory then queues it again.
+   */
   private Progress resumeHandoff(DirectoryEntry entry, AccessOutcome outcome) {
-    if (entry.absentTeams == null) {
+    if (entry.absentTeams == null || entry.hasUrgentRequest()) {
       return Progress.finish(outcome);
     }
     Assignment assignment = Objects.requireNonNull(entry.patient).assignment();

@@ -118,14 +118,15 @@ final class DirectoryEntry extends PagedValue<DirectoryEntry.Row> {
   /** Returns whether a removal or a legal hold waits behind the running request of a patient. */
   boolean hasUrgentRequest() {
     List<TeamRef> teams = patient == null ? List.of() : patient.assignment().teams();
+    // After a move from one single team to another, no team has access to lose.
+    boolean isMove = teams.size() == 1 && progress != null && progress.pendingHome() == null;
     return queue.stream()
         .skip(1)
         .anyMatch(
             request ->
                 switch (request.operation().getOriginal()) {
-                  // A single team that awaits its copy has no access to lose.
                   case AccessOperation.AssignPatient assign ->
-                      teams.size() > 1 && !assign.teams().containsAll(teams);
+                      !isMove && !assign.teams().containsAll(teams);
                   case AccessOperation.PurgePatient _,
                       AccessOperation.AwaitHome _,
                       AccessOperation.SetLegalHold _,

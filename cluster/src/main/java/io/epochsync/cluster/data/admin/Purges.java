@@ -180,29 +180,8 @@ public final class Purges {
     CompletableFuture<?> preparation =
         view.getHistory().isClosed()
             ? reservePatientIfClosed(call, request.patient())
-            : awaitHome(call, request).thenCompose(_ -> requireDiscardedWrite(request));
+            : requireDiscardedWrite(request);
     return preparation.thenCompose(_ -> submitPurge(call, request));
-  }
-
-  /** The purge of a discarded write reads the home, whose handoff can wait for disk space. */
-  private CompletableFuture<?> awaitHome(AdminCall call, AdminService.PurgeRequest request) {
-    String patient = request.patient();
-    if (HeldWrite.findPurgedKey(request.records()) == null) {
-      return CompletableFuture.allOf();
-    }
-    return MovingPatients.ignoreUnknownPatient(
-            directories.callHome(
-                patient, home -> directories.locatePatient(patient, home).thenApply(Optional::of)))
-        .thenCompose(
-            locations ->
-                locations.isEmpty() || locations.getFirst().transfer() == null
-                    ? CompletableFuture.allOf()
-                    : directories
-                        .runOperation(
-                            Target.ofPatient(patient),
-                            call.actor(),
-                            new AccessOperation.AwaitHome())
-                        .thenAccept(_ -> {}));
   }
 
   /** A restore can have lost {@code patient}, whose admission a tablet would then replay. */
@@ -307,11 +286,30 @@ public final class Purges {
   }
 
   private CompletableFuture<WriteAnswer> fetchWrite(String patient, String key) {
-    return directories.callHomeLeader(
-        patient,
-        FIND_DISCARDED_WRITE,
-        home -> new WriteQuery(home, patient, key),
-        WriteAnswer::isAtHome);
+    return awaitHome(patient)
+        .thenCompose(
+            _ ->
+                directories.callHomeLeader(
+                    patient,
+                    FIND_DISCARDED_WRITE,
+                    home -> new WriteQuery(home, patient, key),
+                    WriteAnswer::isAtHome));
+  }
+
+  /** The handoff to the home of {@code patient} can wait for disk space until this is queued. */
+  private CompletableFuture<Void> awaitHome(String patient) {
+    return directories
+        .callHome(patient, home -> directories.locatePatient(patient, home).thenApply(Optional::of))
+        .thenCompose(
+            location ->
+                location.transfer() == null
+                    ? CompletableFuture.allOf()
+                    : directories
+                        .runOperation(
+                            Target.ofPatient(patient),
+                            /* actor= */ "",
+                            new AccessOperation.AwaitHome())
+                        .thenAccept(_ -> {}));
   }
 
   private static WriteAnswer findDiscardedWrite(Partition state, WriteQuery query) {

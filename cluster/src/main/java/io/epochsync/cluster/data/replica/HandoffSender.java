@@ -252,7 +252,9 @@ public final class HandoffSender {
           failure -> {
             failures.recordFailure(failure);
             loop.schedule(
-                refusedBytes == null ? RETRY_DELAY_MILLIS : SPACE_RETRY_DELAY_MILLIS,
+                refusedBytes != null && hasProbedRecipient
+                    ? SPACE_RETRY_DELAY_MILLIS
+                    : RETRY_DELAY_MILLIS,
                 this::runStep);
           });
     }
