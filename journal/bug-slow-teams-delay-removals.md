@@ -9,3 +9,6 @@ Six teams got a change of 930 KB. The removal of a patient of the seventh took 5
 - **Test.** `network.test.js`, "gets a removal while slow teams have all connections", and `ManyTeamsTest.getsRemovalWhileLargeChangesOccupyAllConnections`.
   On a real cluster with eight slow teams, the removal took 1.1 s in Java, where it had not arrived after 40 s, 1.4 s in Node.js and 3.2 s in Chromium.
 - **Cost.** One more connection, and a 401 for each waiting team every 5 s. A team's removals still wait for the page that this team is downloading.
+
+**Gaps of the fix.** An independent tester (a model) found two. On a full disk, Java repeated the stored cursor, and so hid only the first 16 KiB of a waiting team's removals; it now continues
+after the hidden page. In both clients, the pull that confirms a team's loss still waited for a connection, so a restart forgot it; it is now sent at once. The tests are `ManyTeamsTest.waitingTeam…` and `network.test.js`.

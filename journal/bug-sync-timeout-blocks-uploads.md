@@ -9,6 +9,8 @@ gets them through too. The TypeScript client already had separate pushes for lar
 
 **Test.** `RequestFailureTest`: `timeoutOfSyncShrinksPageAndBatch`, `syncPushesOtherPatientsBeforeLargeWrite` and `batchGrowsOnlyAfterFullOne`.
 
+A second tester found that a large write was deferred only if it was alone in its batch. Now any is (`syncDefersLargeWriteThatFitsTheGrownBatch`).
+
 **Cost.** The first large upload after small ones takes up to three more requests.
 
 A second tester found the same in the TypeScript client with a sync timeout below 28 s. An aborted push or status call now halves the next one. The test is `network.test.js`, "shrinks a push that the end of a sync has aborted".

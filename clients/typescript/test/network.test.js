@@ -229,8 +229,25 @@ async function openWithSlowTeams(context, convertResponse) {
   await client.sync();
   assert.ok(await client.getPatient(PATIENT));
   server.hasSynced = true;
-  return { client, server };
+  return { client, server, handlers };
 }
+
+it('confirms the loss of a team while slow teams have all connections', async (context) => {
+  const { client, server, handlers } = await openWithSlowTeams(context, (response) => response);
+  client.startFollowing();
+  await waitUntil(() => assert.equal(server.slowPullCount, 5));
+  const confirmations = [];
+
+  handlers.pull = ({ body }, url) => {
+    const { cursor, isErasurePending } = JSON.parse(body);
+    confirmations.push([url.includes('/t6/'), cursor, isErasurePending]);
+    return Response.json({ code: 'forbidden' }, { status: 403 });
+  };
+  handlers.tokenless = (_, url) =>
+    url.includes('/t6/') ? createPageResponse(encodePage({})) : DEFAULT_HANDLERS.tokenless();
+
+  await waitUntil(() => assert.deepEqual(confirmations, [[true, null, false]]));
+});
 
 for (const [description, convertResponse, slowPullCount] of [
   ['streams', (response) => response, 5],

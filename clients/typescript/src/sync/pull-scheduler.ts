@@ -183,7 +183,19 @@ export class PullScheduler {
       try {
         await this.removalConnection.runWithPermit(async () => {
           if (this.waitingTeams.has(team)) {
+            const isStored = (): Promise<boolean> =>
+              attempt.database.read(({ replica }) => replica.teams.has(team));
+            const wasStored = await isStored();
             await pullRemovals(attempt, team, true);
+            // The confirmation does not wait for a connection, because a restart would forget it.
+            if (wasStored && !(await isStored())) {
+              await this.sendPull(attempt, {
+                team,
+                maxBytes: PROBE_PAGE_BYTES,
+                isProbe: true,
+                shouldStop: () => true,
+              });
+            }
           }
         });
       } catch (error) {

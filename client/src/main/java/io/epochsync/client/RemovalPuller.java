@@ -2,12 +2,16 @@ package io.epochsync.client;
 
 import io.epochsync.client.replica.PageOutcome;
 import io.epochsync.client.store.Identity;
+import io.epochsync.client.store.StorageException;
 import io.epochsync.client.wire.Problem;
 import io.epochsync.protocol.Page;
 import io.epochsync.protocol.PullRequest;
 import java.util.Collections;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +27,12 @@ final class RemovalPuller extends RequestLoop {
 
   /** The monotonic time at which the removals of each waiting team are pulled next. */
   private final Map<String, Long> dueMillisByTeam = new TreeMap<>();
+
+  /** For each waiting team, the cursor after the removals that the storage has refused. */
+  private final Map<String, String> unsavedCursors = new TreeMap<>();
+
+  /** The teams that were removed, and whose own pull has yet to confirm that. */
+  private final Set<String> removedTeams = new TreeSet<>();
 
   private String team = "";
   private @Nullable String answeredCursor;
@@ -40,6 +50,12 @@ final class RemovalPuller extends RequestLoop {
 
   /** Updates which teams wait for a connection, and sends the pull that is due. */
   void pollTeams(Map<String, TeamPuller> pullersByTeam) {
+    // The confirmation does not wait for a connection, because a restart would forget it.
+    removedTeams.stream()
+        .map(pullersByTeam::get)
+        .filter(Objects::nonNull)
+        .forEach(TeamPuller::poll);
+    removedTeams.clear();
     dueMillisByTeam.keySet().retainAll(pullersByTeam.keySet());
     long dueMillis = context.getMonotonicMillis() + INTERVAL_MILLIS;
     pullersByTeam.forEach(
@@ -50,6 +66,7 @@ final class RemovalPuller extends RequestLoop {
             dueMillisByTeam.remove(key);
           }
         });
+    unsavedCursors.keySet().retainAll(dueMillisByTeam.keySet());
     poll();
   }
 
@@ -73,7 +90,7 @@ final class RemovalPuller extends RequestLoop {
       route.updateReplicas(directory.getReplicas(team));
     }
     next.setValue(nowMillis + INTERVAL_MILLIS);
-    answeredCursor = context.store.getCursor(team);
+    answeredCursor = unsavedCursors.getOrDefault(team, context.store.getCursor(team));
     requestClockMillis = context.offlineClock.getTimeMillis();
     sendPull(new PullRequest(team, answeredCursor, false, PAGE_BYTES, 0, false), owner);
   }
@@ -82,8 +99,29 @@ final class RemovalPuller extends RequestLoop {
   void handlePage(Page page) {
     // Removals without a token do not make the team current.
     Page removals = page.cursor() == null ? page : new Page(page.events(), page.cursor(), true);
-    if (pageProcessor.processPage(team, answeredCursor, removals, requestClockMillis)
-        instanceof PageOutcome.Applied) {
+    if (unsavedCursors.containsKey(team)) {
+      pageProcessor.hideRemovals(team, removals);
+      continueUnsaved(page);
+      return;
+    }
+    try {
+      PageOutcome outcome =
+          pageProcessor.processPage(team, answeredCursor, removals, requestClockMillis);
+      if (outcome instanceof PageOutcome.Applied) {
+        repeatPull();
+      } else if (outcome instanceof PageOutcome.TeamRemoved) {
+        removedTeams.add(team);
+      }
+    } catch (StorageException e) {
+      continueUnsaved(page);
+      throw e;
+    }
+  }
+
+  /** Requests the removals after {@code page}, whose own are only hidden. */
+  private void continueUnsaved(Page page) {
+    String cursor = page.cursor();
+    if (cursor != null && !cursor.equals(unsavedCursors.put(team, cursor))) {
       repeatPull();
     }
   }

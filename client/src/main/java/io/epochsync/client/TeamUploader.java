@@ -183,16 +183,16 @@ final class TeamUploader extends BatchLoop {
 
   /** A large write can outlast every sync, so the writes of other patients are pushed first. */
   private boolean tryDeferLargeWrite() {
-    boolean isDeferred =
-        !context.isFollowing
-            && batch.size() == 1
-            && estimateBytes(batch.get(0)) > SizeLimit.INITIAL_BATCH_BYTES
-            && deferredLargeSequences.add(batch.get(0).sequence());
-    if (isDeferred) {
-      deferPatient(batch.get(0));
-      deferralEndSequence = writeQueue.getLastSequence();
+    for (LocalWrite write : batch) {
+      if (!context.isFollowing
+          && estimateBytes(write) > SizeLimit.INITIAL_BATCH_BYTES
+          && deferredLargeSequences.add(write.sequence())) {
+        deferPatient(write);
+        deferralEndSequence = writeQueue.getLastSequence();
+        return true;
+      }
     }
-    return isDeferred;
+    return false;
   }
 
   private void deferPatient(LocalWrite write) {

@@ -57,12 +57,7 @@ final class ManyTeamsTest extends ScriptedClientTest {
 
   @Test
   void getsRemovalWhileLargeChangesOccupyAllConnections() {
-    client.startFollowing();
-    transport.getOpen(TEAMS).fetchToken();
-    listManyTeams();
-    answerPolls(team -> createState(team, 1));
-    scheduler.advance(5100);
-    List<ManualTransport.Exchange> slowPulls = transport.listOpen(ANY_PULL);
+    List<ManualTransport.Exchange> slowPulls = occupyAllConnections();
     assertThat(slowPulls).hasSize(7);
 
     scheduler.advance(5000);
@@ -84,6 +79,55 @@ final class ManyTeamsTest extends ScriptedClientTest {
     assertThat(client.listPatients("team-9")).isEmpty();
     assertThat(transport.listOpen(ANY_PULL)).isEqualTo(slowPulls);
     assertThat(problems).isEmpty();
+  }
+
+  @Test
+  void waitingTeamGetsAllRemovalsOnFullDisk() {
+    List<ManualTransport.Exchange> slowPulls = occupyAllConnections();
+    disk.maxRowChanges = 0;
+
+    awaitRemovalPull(slowPulls, "team-9").respond(createPage("first", createRemoval("other")));
+    ManualTransport.Exchange second = awaitRemovalPull(slowPulls, "team-9");
+    assertThat(second.getBody()).contains("\"first\"");
+    second.respond(createPage("second", createRemoval("team-9")));
+
+    assertThat(client.listPatients("team-9")).isEmpty();
+  }
+
+  @Test
+  void waitingTeamConfirmsItsLossAtOnce() {
+    List<ManualTransport.Exchange> slowPulls = occupyAllConnections();
+
+    awaitRemovalPull(slowPulls, "team-9").respond(REMOVAL);
+
+    assertThat(transport.getOpen("/team-9/pull").getBody())
+        .contains("store")
+        .doesNotContain("cursor", "isErasurePending");
+  }
+
+  private List<ManualTransport.Exchange> occupyAllConnections() {
+    client.startFollowing();
+    transport.getOpen(TEAMS).fetchToken();
+    listManyTeams();
+    answerPolls(team -> createState(team, 1));
+    scheduler.advance(5100);
+    return transport.listOpen(ANY_PULL);
+  }
+
+  /** Refuses the pulls of other teams' removals until one of {@code team} is open. */
+  private ManualTransport.Exchange awaitRemovalPull(
+      List<ManualTransport.Exchange> slowPulls, String team) {
+    for (int stepCount = 0; stepCount < 100; stepCount++) {
+      for (ManualTransport.Exchange pull : transport.listOpen(ANY_PULL)) {
+        if (getTeam(pull).equals(team)) {
+          return pull;
+        } else if (!slowPulls.contains(pull)) {
+          pull.respond(401, "{'code':'unauthenticated'}");
+        }
+      }
+      scheduler.advance(100);
+    }
+    throw new AssertionError("no pull of " + team + " within 10 s");
   }
 
   @Test

@@ -188,6 +188,21 @@ final class RequestFailureTest extends ScriptedClientTest {
   }
 
   @Test
+  void syncDefersLargeWriteThatFitsTheGrownBatch() {
+    IntStream.range(0, 2).forEach(index -> writeNote("q" + index, 40_000));
+    startFollowing();
+    transport.getOpen(PUSH).respond(200, APPLIED);
+    transport.getOpen(PUSH).respond(200, APPLIED);
+    client.stopFollowing();
+    String largeKey = writeNote("q3", 100_000);
+    String otherKey = writeNote("q4", 10);
+
+    assertThat(startSync()).isNotDone();
+
+    assertThat(transport.getOpen(PUSH).getBody()).contains(otherKey).doesNotContain(largeKey);
+  }
+
+  @Test
   void batchGrowsOnlyAfterFullOne() {
     startFollowing();
     writeNote("q", 10);
