@@ -7,6 +7,7 @@ An independent reviewer (a model), who wrote none of these checks, asked of each
 | Relaxation | Verdict | Change |
 | --- | --- | --- |
 | I11 exempted a node for good after an old disk, or after a request to remove it. | **Too wide.** It hid data that stayed on a node which was a member again. | An old disk is exempt only for earlier purges, and only while faults run. Then every purge is checked on every node. Reading the sweep for this found [a bug](bug-old-disk-during-later-sweep.md). |
+| I11 counted an old disk only from a purge's acknowledgement. | **Too narrow.** In seed 1711 a purge was erased 3 s before its delayed acknowledgement, and a node got an old disk in between and stayed stopped. | An old disk on which no process has run is exempt too, while faults run. |
 | I11 could not read a value that a handoff's chunks split. | **A gap.** | It joins the pieces that are on a node's disk. The check that live values are found uses the same search, instead of an exemption, and needed it 7 times in 60 seeds. |
 | "No write is applied after its rejection" covered only pushes. | **Needless** since a partly purged write is no longer rejected. | It covers releases again. |
 | The drill let a tablet erase its writes when a patient left any one of its teams. | **Accepted a loss** (J1). | Only the loss of the patient in all teams is exempt. |

@@ -54,6 +54,7 @@ public final class SimulatedNode {
   private long skippedMillis;
   private long clockErrorMillis;
   private int oldDiskCount;
+  private boolean hasUnstartedOldDisk;
   private boolean wasRemovalRequested;
   private final Map<Integer, UnaryOperator<byte[]>> responseEditors = new HashMap<>();
   private Shortage shortage;
@@ -84,6 +85,7 @@ public final class SimulatedNode {
 
   /** With {@code hasCopiedFiles}, the process finds that its files are copies. */
   public void startProcess(boolean hasCopiedFiles) {
+    hasUnstartedOldDisk = false;
     if (machine.isRunning()) {
       return;
     }
@@ -167,6 +169,7 @@ public final class SimulatedNode {
     machine.getDisk().restoreFrom(backup.disk);
     stores = backup.stores.copy();
     oldDiskCount++;
+    hasUnstartedOldDisk = true;
   }
 
   /** Kills the process and empties its disks. */
@@ -179,6 +182,11 @@ public final class SimulatedNode {
   /** Returns how often {@link #restoreBackup} has replaced the disks. */
   public int getOldDiskCount() {
     return oldDiskCount;
+  }
+
+  /** Returns whether no process has started since {@link #restoreBackup}. */
+  public boolean hasUnstartedOldDisk() {
+    return hasUnstartedOldDisk;
   }
 
   public boolean wasRemovalRequested() {

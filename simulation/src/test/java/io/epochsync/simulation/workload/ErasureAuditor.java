@@ -103,10 +103,13 @@ public final class ErasureAuditor {
 
   /**
    * Returns whether the cluster can be unaware of the data on {@code node}: it may have been
-   * removed, or it has got an old disk after the purge, and may have been unreachable since.
+   * removed, or it has got an old disk after the purge, and may have been unreachable since. A
+   * purge can be erased before its call returns, so an old disk on which no process has run is
+   * exempt too.
    */
   private boolean isExempt(SimulatedNode node, String purge) {
     return node.wasRemovalRequested()
+        || node.hasUnstartedOldDisk()
         || node.getOldDiskCount() > oldDiskCounts.get(purge).get(node.getId());
   }
 
