@@ -7,6 +7,8 @@ The manual stated the limits, and an independent reviewer (a model) pointed out 
   - A partition's keys are limited only by [the heap](bug-idempotency-keys-fill-heap.md), of which a quarter is now left for revokes, suspensions and purges.
   - A target takes 6,000 calls, and 1,000 more that only remove access or data. The leader logs empty entries until they expire, because only entries advance the ledger's clock.
   - The controller takes 1,024 calls, and 256 more declarations. `CallRetention` expires them on its leader's monotonic clock, and a new leader starts each retention again.
+- **Regression.** An independent tester (a model) filled a user's reserve with the revokes of 2,000 teams, after which the remaining ones, the suspension and a device's revoke got 503.
+  A revoke, suspension or purge of a patient that ends present access now fits beyond the limits of its target: `CallKeyLimitTest.callsThatEndAccessFitAfterOtherRevokesHaveFilledTheReserve`.
 - **Side effect.** An import stored a result for each line, so one with over 6,000 lines for one patient would have got 503 at every repeat. The result of the patient's last line now stands for its skipped ones.
 - **Cost.** 503 at these limits, for 15 minutes with the CLI's expiry and for a day at most. The smallest heap takes 402,654 keys of other calls than removals. `RecentCalls` has a new encoding. Speed was not measured.
 - **Check.** One node with one partition and 384 MiB refused none of five keyed imports of 20,000 patients, 60,000 keyed reassignments in 45 s, and a batch of 2,000 purges, and still knew its first key.

@@ -76,6 +76,34 @@ final class CallKeyLimitTest {
     assertThat(setMembership("excess", true)).isEqualTo(Status.CHANGED);
   }
 
+  @Test
+  void callsThatEndAccessFitAfterOtherRevokesHaveFilledTheReserve() {
+    AdminService service = scenario.leader.getProcess().getAdminService();
+    setMembership("grant", true);
+    for (int index = 1; index < 7_000; index++) {
+      scenario.awaitResult(
+          service.setMembership(createCall("revoke" + index), "south", "other", false, null));
+    }
+
+    assertThatThrownBy(
+            () ->
+                scenario.awaitResult(
+                    service.setMembership(createCall("excess"), "south", "other", false, null)))
+        .hasMessageContaining("recent calls");
+    assertThat(setMembership("revoke", false)).isEqualTo(Status.CHANGED);
+    assertThat(
+            scenario
+                .awaitResult(service.revokeDevice(createCall("device"), "other", "tablet"))
+                .isChanged())
+        .isTrue();
+    assertThat(
+            scenario
+                .awaitResult(service.setSuspension(createCall("suspension"), "other", true))
+                .outcome()
+                .status())
+        .isEqualTo(Status.CHANGED);
+  }
+
   private Status setMembership(String key, boolean isMember) {
     AdminService service = scenario.leader.getProcess().getAdminService();
     return scenario

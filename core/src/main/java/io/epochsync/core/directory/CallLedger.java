@@ -149,7 +149,9 @@ public final class CallLedger extends Persistent {
     int limit =
         MAX_TARGET_OPERATIONS
             + (isRemoval(entry, request.operation()) ? RESERVED_TARGET_OPERATIONS : 0);
-    if (entry.operations.size() < limit || findOperation(entry, request.id()) != null) {
+    if (entry.operations.size() < limit
+        || endsAccess(entry, request.operation())
+        || findOperation(entry, request.id()) != null) {
       return null;
     }
     LongSummaryStatistics retentions =
@@ -209,6 +211,37 @@ public final class CallLedger extends Persistent {
         Table.CALL_HEAD.getPrefix(),
         HEAD_CODEC,
         new Head(clockMillis, lastEntryMillis, operationsExpiryMillis));
+  }
+
+  /**
+   * Returns whether {@code operation} ends access that {@code entry} has now, and so fits beyond
+   * every limit. Their number is bounded, because the calls that return the access are refused. Any
+   * ID can be revoked as a device, so those have a second reserve.
+   */
+  private static boolean endsAccess(DirectoryEntry entry, AccessOperation operation) {
+    return switch (operation) {
+      case AccessOperation.SetMembership membership ->
+          !membership.isMember()
+              && Objects.requireNonNullElse(entry.suspendedTeams, entry.user.teams())
+                  .contains(membership.team())
+              && entry.user.sourceVersions().stream()
+                  .noneMatch(
+                      stored ->
+                          stored.team().equals(membership.team().name())
+                              && membership.sourceVersion() != null
+                              && membership.sourceVersion() < stored.value());
+      case AccessOperation.SetSuspension suspension ->
+          suspension.isSuspended() && entry.suspendedTeams == null;
+      case AccessOperation.RevokeDevice revoke ->
+          !entry.user.revokedDevices().contains(revoke.device())
+              && entry.user.revokedDevices().size() < RESERVED_TARGET_OPERATIONS;
+      case AccessOperation.PurgePatient purge ->
+          purge.records().isEmpty()
+              && entry.patient != null
+              && !entry.patient.isPurged()
+              && entry.legalHold == null;
+      default -> false;
+    };
   }
 
   private static boolean isRemoval(DirectoryEntry entry, AccessOperation operation) {
