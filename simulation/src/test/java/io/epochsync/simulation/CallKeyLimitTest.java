@@ -77,6 +77,17 @@ final class CallKeyLimitTest {
   }
 
   @Test
+  void resultsOfAFullTargetExpireOnAnIdlePartitionWithoutARefusal() {
+    for (int index = 0; index < CallLedger.MAX_TARGET_OPERATIONS; index++) {
+      setMembership("grant" + index, true);
+    }
+
+    scenario.scheduler.runFor(16 * 60_000);
+
+    assertThat(setMembership("later", true)).isEqualTo(Status.UNCHANGED);
+  }
+
+  @Test
   void callsThatEndAccessFitAfterOtherRevokesHaveFilledTheReserve() {
     AdminService service = scenario.leader.getProcess().getAdminService();
     setMembership("grant", true);

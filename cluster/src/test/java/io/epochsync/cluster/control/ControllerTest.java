@@ -194,6 +194,7 @@ class ControllerTest {
         "1024 cluster calls");
     assertThat(cluster.awaitResult(service.declareRestore(createKeyedCall("restore"), "r1")))
         .isTrue();
+    assertThat(cluster.awaitResult(service.openCluster(createKeyedCall("open")))).isTrue();
 
     cluster.runFor(16 * 60_000);
     assertThat(cluster.awaitResult(service.drainNode(excess, 3))).isTrue();

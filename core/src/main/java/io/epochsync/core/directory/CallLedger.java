@@ -84,6 +84,11 @@ public final class CallLedger extends Persistent {
     return clockMillis;
   }
 
+  /** Returns the time on the ledger's clock by which the results of all targets have expired. */
+  public long getOperationsExpiryMillis() {
+    return operationsExpiryMillis;
+  }
+
   public int getCallCount() {
     return callsById.size();
   }

@@ -272,6 +272,12 @@ public final class Directory {
     return entry == null ? null : calls.findSpaceMillis(entry, request);
   }
 
+  /** Returns the number of results that {@code target} stores, including expired ones. */
+  public int countResults(Target target) {
+    DirectoryEntry entry = findEntry(target);
+    return entry == null ? 0 : entry.operations.size();
+  }
+
   public CallLedger getCallLedger() {
     return calls;
   }

@@ -17,7 +17,7 @@ final class CallRetention {
   /** Each call sends all stored ones to every node. */
   static final int MAX_CALL_COUNT = 1_024;
 
-  /** The additional calls that fit if they close the cluster or record an effect. */
+  /** The additional calls that fit if they close or open the cluster, or record an effect. */
   private static final int RESERVED_CALL_COUNT = 256;
 
   private final EventLoop loop;

@@ -129,7 +129,8 @@ final class ControllerLeader {
         HistoryLoss loss = HistoryLoss.CODEC.read(body);
         yield commitChange(() -> LossPlanner.planDeclaration(state, loss, loop.getRandom()));
       }
-      case OPEN_CLUSTER -> commitCall(OperatorCall.CODEC.read(body), this::planOpening);
+      case OPEN_CLUSTER ->
+          commitCall(OperatorCall.CODEC.read(body), this::planOpening, false, true);
       case RECORD_CALL ->
           commitCall(OperatorCall.CODEC.read(body), List::of, body.readBoolean(), true);
       case ADVANCE_RESTORE -> {

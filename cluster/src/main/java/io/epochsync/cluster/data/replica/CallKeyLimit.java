@@ -5,6 +5,7 @@ import io.epochsync.cluster.data.DataPlaneConfig;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.core.command.Command;
 import io.epochsync.core.directory.CallLedger;
+import io.epochsync.core.directory.Directory;
 import io.epochsync.core.model.PartitionTable;
 import io.epochsync.protocol.ApiException;
 import java.util.List;
@@ -32,7 +33,9 @@ final class CallKeyLimit {
   private final PartitionReplica replica;
   private final Consumer<Command> commit;
 
-  /** The time on the ledger's clock at which the results of all refused targets have expired. */
+  /**
+   * The time on the ledger's clock at which the results of all nearly full targets have expired.
+   */
   private long targetExpiryMillis = -1;
 
   private boolean isTickScheduled;
@@ -74,8 +77,13 @@ final class CallKeyLimit {
    * Returns the error for {@code submit}, or null if its result fits. Its target must be loaded.
    */
   @Nullable ApiException findTargetRefusal(Command.Submit submit) {
-    Long expiryMillis =
-        replica.getState().getDirectory().findSpaceMillis(submit.target(), submit.request());
+    Directory directory = replica.getState().getDirectory();
+    // Their retention must pass on an idle partition too, before any call is refused.
+    if (directory.countResults(submit.target()) >= CallLedger.MAX_TARGET_OPERATIONS / 4) {
+      targetExpiryMillis = Math.max(targetExpiryMillis, getLedger().getOperationsExpiryMillis());
+      scheduleTick();
+    }
+    Long expiryMillis = directory.findSpaceMillis(submit.target(), submit.request());
     if (expiryMillis == null) {
       return null;
     }
