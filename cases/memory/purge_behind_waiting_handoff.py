@@ -12,7 +12,7 @@ from disks import enter_mount_namespace, mount_disk, shrink_disk
 TEAMS = [f"t{index}" for index in range(16)]
 
 
-def check_purge(new_teams, photo_count):
+def check_purge(new_teams, photo_count, expected_status=503):
     cluster = Cluster("400m", partition_count=2, node_count=1, replica_count=1)
     data_directory = cluster.get_node_directory(0) / "data"
     mount_disk(data_directory, 2048)
@@ -25,7 +25,7 @@ def check_purge(new_teams, photo_count):
         shrink_disk(data_directory, 300 * MIB)
         time.sleep(2)  # The node measures its free space periodically.
         status, _ = cluster.send_request(0, "PUT", "/v1/admin/patients/p1/teams", {"teams": new_teams}, timeout=30)
-        assert_equal(status, 503, "status of the reassignment")
+        assert_equal(status, expected_status, "status of the reassignment")
 
         for path in ("patients/p1", "export/patients/p1"):
             assert_equal(cluster.send_request(0, "GET", f"/v1/admin/{path}", timeout=30)[0], 200, f"status of {path}")
@@ -42,5 +42,6 @@ run_scenarios(
     {
         "16 teams": functools.partial(check_purge, TEAMS, 1),
         "a move": functools.partial(check_purge, TEAMS[1:2], 7),
+        "control: 2 teams": functools.partial(check_purge, TEAMS[:2], 1, 200),
     }
 )

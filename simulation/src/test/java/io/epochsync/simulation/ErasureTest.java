@@ -105,6 +105,31 @@ final class ErasureTest {
     assertThat(fixture.findMarkers()).isEmpty();
   }
 
+  @Test
+  void newNodeThatMissesASweepWhileItIsRemovedErasesWhenItReturns() {
+    Fixture fixture = new Fixture(FOUR_NODES);
+    // No check of the disks is due in the next 50 s.
+    fixture.scheduler.runFor(5_000);
+    SimulatedNode node = fixture.cluster.getNodes().getLast();
+    node.wipeDisks();
+    node.startProcess();
+    fixture.scheduler.runFor(10_000);
+    String purge = fixture.createAndPurgePatient();
+    fixture.callNode(
+        process -> process.getClusterService().removeNode(AdminCall.of("admin"), node.getId()));
+    fixture.scheduler.runFor(15_000);
+    fixture.callAdminService(service -> service.startErasureSweep(AdminCall.of("admin")));
+    fixture.awaitErasure(purge, SWEEP_TIMEOUT_MILLIS);
+    assertThat(scanNode(node)).contains("chart");
+
+    fixture.callNode(
+        process -> process.getClusterService().addNode(AdminCall.of("admin"), node.getId()));
+    fixture.scheduler.runFor(5_000);
+    fixture.awaitErasure(purge, SWEEP_TIMEOUT_MILLIS);
+
+    assertThat(fixture.findMarkers()).isEmpty();
+  }
+
   @ParameterizedTest
   @CsvSource({"false, false", "false, true", "true, false", "true, true"})
   void nodeThatStartsFromAnOldCopyOfItsDiskErasesAgain(

@@ -105,7 +105,12 @@ final class WaitingHandoffTest {
 
     assertThat(patient.teams()).containsExactly("south");
     assertThat(patient.version()).isEqualTo(PHOTO_COUNT);
+    assertThat(exportPatient("unrelated")).isInstanceOf(GatedResponse.Document.class);
     assertThat(assignment).isNotDone();
+
+    setSpareBytes(10 * RESERVE_BYTES);
+    scenario.awaitResult(assignment);
+    assertThat(exportPatient("large")).isInstanceOf(GatedResponse.Document.class);
   }
 
   @Test

@@ -16,7 +16,12 @@ import java.util.stream.Stream;
 
 /** Finds marked field values in bytes and files, also inside zstd frames at any position. */
 public final class MarkerScanner {
-  private static final Pattern MARKER = Pattern.compile("<value_([a-zA-J-]+)>");
+  /**
+   * A chunk of a handoff can end within a longer marker, and the tag of {@code Command.SubmitCall},
+   * 0x3EB6, can follow it in the log. Its first byte is then no closing bracket.
+   */
+  private static final Pattern MARKER = Pattern.compile("<value_([a-zA-J-]+)>(?!\\xB6)");
+
   private static final String ZSTD_MAGIC =
       new String(HexFormat.of().parseHex("28b52ffd"), StandardCharsets.ISO_8859_1);
 

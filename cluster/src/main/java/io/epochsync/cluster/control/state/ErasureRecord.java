@@ -62,6 +62,11 @@ public final class ErasureRecord {
     isNewDirectory = true;
   }
 
+  /** A removed node misses sweeps, and keeps the data that it has received until then. */
+  void recordRemoval() {
+    isNewDirectory = false;
+  }
+
   CompletableFuture<Void> close() {
     return CompletableFuture.allOf(loading, file.close());
   }

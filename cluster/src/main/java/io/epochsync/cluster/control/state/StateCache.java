@@ -2,6 +2,7 @@ package io.epochsync.cluster.control.state;
 
 import io.epochsync.cluster.ClusterNodeConfig;
 import io.epochsync.cluster.NodeRuntime;
+import io.epochsync.cluster.api.ClusterStatus;
 import io.epochsync.consensus.LevelRange;
 import io.epochsync.consensus.log.LogInspection;
 import io.epochsync.consensus.runtime.EventLoop;
@@ -149,6 +150,10 @@ public final class StateCache {
     long oldTopologyVersion = state.getTopologyVersion();
     if (state.applyChanges(changes)) {
       state.requireSupportedLevel(supportedLevels);
+      NodeRecord node = state.findNode(localNode);
+      if (node != null && node.mode() == ClusterStatus.NodeMode.REMOVED) {
+        erasureRecord.recordRemoval();
+      }
       saveFile();
       changeListeners.forEach(listener -> listener.accept(changes));
     }
