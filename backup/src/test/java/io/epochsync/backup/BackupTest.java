@@ -527,6 +527,25 @@ final class BackupTest {
     assertThat(archive.listIds()).doesNotContain(id);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void repeatsEveryCallUnlessTheBackupHasSeenTheClusterOpen(boolean isOpened) throws Exception {
+    source.isClosed = true;
+    runOnce(DAY);
+    source.isClosed = !isOpened;
+    archiveChanges();
+    BackupState state = readNewestState();
+    long expectedMillis =
+        isOpened ? state.getArchivedMillis() - BackupCatalog.MAX_CLOCK_SKEW_MILLIS : 0;
+
+    // The second attempt finds the restore finished.
+    for (int attempt = 0; attempt < 2; attempt++) {
+      Restorer.Result result =
+          new Restorer(archive, state, target, _ -> {}).restoreBackup(directory);
+      assertThat(result.repeatSinceMillis()).isEqualTo(expectedMillis);
+    }
+  }
+
   @Test
   void postponesTheExpiryWhileTheNextSnapshotCannotStart() throws Exception {
     interval = Duration.ofMillis(10);

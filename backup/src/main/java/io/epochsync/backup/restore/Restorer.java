@@ -62,7 +62,8 @@ public final class Restorer {
   /**
    * What the operator must know after a restore.
    *
-   * @param repeatSinceMillis the archive can lack access changes and purges from this time on
+   * @param repeatSinceMillis the archive can lack access changes and purges from this time on; 0 if
+   *     the time is unknown
    * @param lostWriteCount see {@link RestorePlanner.Plan}; it counts only this attempt's parts
    */
   public record Result(long repeatSinceMillis, long lostWriteCount) {}
@@ -118,8 +119,29 @@ public final class Restorer {
       }
       advanceRestore(List.of(), partCount, true);
     }
-    return new Result(
-        backup.getArchivedMillis() - BackupCatalog.MAX_CLOCK_SKEW_MILLIS, lostWriteCount);
+    return new Result(findRepeatSinceMillis(), lostWriteCount);
+  }
+
+  /**
+   * Returns 0 if the source cluster was closed until the backup's end. Such a cluster can itself
+   * lack calls of any age, so its heartbeats prove nothing.
+   */
+  private long findRepeatSinceMillis() throws IOException {
+    // An attempt that finds the restore finished has read no segment.
+    if (archivedManifest == null && isClosed(archive.readFirstManifest(backup))) {
+      archive.readSegments(backup, this::recordManifest);
+    }
+    return isClosed(archivedManifest)
+        ? 0
+        : backup.getArchivedMillis() - BackupCatalog.MAX_CLOCK_SKEW_MILLIS;
+  }
+
+  private static boolean isClosed(@Nullable ClusterManifest manifest) {
+    return manifest != null && Boolean.TRUE.equals(manifest.isClosed());
+  }
+
+  private void recordManifest(Segment segment) {
+    archivedManifest = segment.manifest() == null ? archivedManifest : segment.manifest();
   }
 
   private ClusterManifest.Progress checkTarget(ClusterManifest cluster) throws IOException {
@@ -144,7 +166,7 @@ public final class Restorer {
 
   private void spillSegment(Segment segment, SpillFile spill, int partitionCount, int firstPart)
       throws IOException {
-    archivedManifest = segment.manifest() == null ? archivedManifest : segment.manifest();
+    recordManifest(segment);
     for (ExportRecord record : segment.records()) {
       teams.addAll(RestorePlanner.listTeams(record.event()));
       String subject = record.event().getSubject();

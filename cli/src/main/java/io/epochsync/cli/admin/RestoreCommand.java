@@ -50,6 +50,13 @@ public final class RestoreCommand implements Callable<Integer> {
       Restorer.Result result =
           new Restorer(archive, backup, target, output::printProgress)
               .restoreBackup(temporaryDirectory);
+      if (result.repeatSinceMillis() == 0) {
+        output.printDiagnostic(
+            "Warning: backup "
+                + backup.id()
+                + " is of a closed cluster, which can have lost calls of any age; repeat the access"
+                + " changes and purges since before that cluster's loss, or all of them");
+      }
       output.printResult(
           Json.MAPPER
               .createObjectNode()
