@@ -17,3 +17,4 @@ reads the first file again, or all files if the backup began on a closed cluster
 **Limit.** A manifest that does not record the closure counts as open.
 
 **Test.** `BackupTest.repeatsEveryCallUnlessTheBackupHasSeenTheClusterOpen`, which failed without the fix.
+The original case, with the 65 s delay, passes on real processes.
