@@ -8,4 +8,7 @@ The simulation found it (seed 1000003620): a purge read `erased` while the log o
   the next command's tag starts with `>`. `MarkerScanner` now excludes that tag.
 - **Test.** `ErasureTest.newNodeThatMissesASweepWhileItIsRemovedErasesWhenItReturns`.
 - **Cost.** None.
-- **Left.** By the code, a node still passes if it is cut off from before its first check until it is added again, and does not restart. That was not reproduced.
+- **Left.** A node still passes if it is cut off from before its first check until it is added again, and does not restart.
+
+An independent reviewer (a model) reproduced that remainder in the simulated cluster: the purge read `erased` at 5 and 30 s while the node's log had the value, which was gone by 70 s.
+`ErasureTest.newNodeThatNeverLearnsOfItsRemovalIsNotYetPending` expects it. Left to try: the controller counts each node's removals, and the node compares that count with the one at its start.

@@ -87,6 +87,23 @@ final class CallKeyLimitTest {
     assertThat(setMembership("later", true)).isEqualTo(Status.UNCHANGED);
   }
 
+  /** Expects the failure of a known issue. */
+  @Test
+  void resultsOnAnIdlePartitionDoNotYetExpireAfterALeaderChange() {
+    for (int index = 0; index < CallLedger.MAX_TARGET_OPERATIONS; index++) {
+      setMembership("grant" + index, true);
+    }
+    scenario.leader.killProcess();
+    scenario.scheduler.runFor(10_000);
+    scenario.leader.startProcess();
+    scenario.scheduler.runFor(20 * 60_000);
+
+    assertThatThrownBy(() -> setMembership("later", true)).hasMessageContaining("recent calls");
+
+    scenario.scheduler.runFor(16 * 60_000);
+    assertThat(setMembership("later", true)).isEqualTo(Status.UNCHANGED);
+  }
+
   @Test
   void callsThatEndAccessFitAfterOtherRevokesHaveFilledTheReserve() {
     AdminService service = scenario.leader.getProcess().getAdminService();

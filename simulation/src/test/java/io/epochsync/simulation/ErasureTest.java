@@ -48,6 +48,34 @@ final class ErasureTest {
   private static final ClusterShape FOUR_NODES =
       new ClusterShape(4, 4, 3, 1 << 20, 1L << 30, Long.MAX_VALUE, HOUR_MILLIS);
 
+  /** Expects the failure of a known issue. */
+  @Test
+  void newNodeThatNeverLearnsOfItsRemovalIsNotYetPending() {
+    Fixture fixture = new Fixture(FOUR_NODES);
+    fixture.scheduler.runFor(5_000);
+    SimulatedNode node = fixture.cluster.getNodes().getLast();
+    node.wipeDisks();
+    node.startProcess();
+    fixture.scheduler.runFor(10_000);
+    String purge = fixture.createAndPurgePatient();
+    fixture.cluster.getNetwork().isolateMachines(List.of(node.getMachine()));
+    fixture.scheduler.runFor(3_000);
+    fixture.callNode(
+        process -> process.getClusterService().removeNode(AdminCall.of("admin"), node.getId()));
+    fixture.scheduler.runFor(15_000);
+    fixture.callAdminService(service -> service.startErasureSweep(AdminCall.of("admin")));
+    fixture.awaitErasure(purge, SWEEP_TIMEOUT_MILLIS);
+    fixture.callNode(
+        process -> process.getClusterService().addNode(AdminCall.of("admin"), node.getId()));
+    fixture.scheduler.runFor(120_000);
+
+    fixture.cluster.getNetwork().unblockLinks();
+    fixture.scheduler.runFor(5_000);
+
+    assertThat(fixture.readStatus(purge).purge().stage()).isEqualTo(Purge.Stage.ERASED);
+    assertThat(scanNode(node)).contains("chart");
+  }
+
   @Test
   void sweepResumesAfterAPowerLossOfAllNodes() {
     Fixture fixture = new Fixture(FOUR_NODES);

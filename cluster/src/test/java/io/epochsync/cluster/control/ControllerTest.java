@@ -192,6 +192,10 @@ class ControllerTest {
         cluster.awaitFailure(service.drainNode(excess, 3)),
         ErrorCode.OVERLOADED,
         "1024 cluster calls");
+    assertRefusal(
+        cluster.awaitFailure(service.openCluster(createKeyedCall("needless"))),
+        ErrorCode.OVERLOADED,
+        "1024 cluster calls");
     assertThat(cluster.awaitResult(service.declareRestore(createKeyedCall("restore"), "r1")))
         .isTrue();
     assertThat(cluster.awaitResult(service.openCluster(createKeyedCall("open")))).isTrue();

@@ -130,7 +130,11 @@ final class ControllerLeader {
         yield commitChange(() -> LossPlanner.planDeclaration(state, loss, loop.getRandom()));
       }
       case OPEN_CLUSTER ->
-          commitCall(OperatorCall.CODEC.read(body), this::planOpening, false, true);
+          commitCall(
+              OperatorCall.CODEC.read(body),
+              this::planOpening,
+              false,
+              state.getHistory().isClosed());
       case RECORD_CALL ->
           commitCall(OperatorCall.CODEC.read(body), List::of, body.readBoolean(), true);
       case ADVANCE_RESTORE -> {

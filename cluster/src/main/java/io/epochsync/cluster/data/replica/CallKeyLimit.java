@@ -87,7 +87,7 @@ final class CallKeyLimit {
     if (expiryMillis == null) {
       return null;
     }
-    targetExpiryMillis = Math.max(targetExpiryMillis, expiryMillis);
+    targetExpiryMillis = Math.max(targetExpiryMillis, expiryMillis + 1);
     scheduleTick();
     return ApiException.createOverload(
         "%s stores the results of %d recent calls or more, and accepts this one only when some have expired"
@@ -122,7 +122,7 @@ final class CallKeyLimit {
         () -> {
           isTickScheduled = false;
           if (!isClosed
-              && (hasKeys(KeyShare.PART) || getLedger().getClockMillis() <= targetExpiryMillis)) {
+              && (hasKeys(KeyShare.PART) || getLedger().getClockMillis() < targetExpiryMillis)) {
             commit.accept(new Command.Trim(List.of()));
             scheduleTick();
           }
