@@ -12,7 +12,7 @@ A developer (a model) found it by reading the command. Release 0.3.0 has it too.
 `BatchOrder` finds each line's target with the server's routes. The command sends no line whose target has had a 5xx status, or that names a team whose
 creation has. In the server and the command, a legal hold that fails with any status but 404 and 409 stops the later calls of its patient.
 A line that is not JSON, or whose path is wrong, has no target and stops nothing. An independent tester (a model) showed that the first fix missed a hold with a wrong or no method,
-whose route was never found. Such a call now counts by its path.
+whose route was never found. Such a call now counts by its path, also with an unknown query, which a second tester found (case `purge_after_legal_hold_with_query`).
 
 ## Rejected
 

@@ -10,6 +10,7 @@ gets them through too. The TypeScript client already had separate pushes for lar
 **Test.** `RequestFailureTest`: `timeoutOfSyncShrinksPageAndBatch`, `syncPushesOtherPatientsBeforeLargeWrite` and `batchGrowsOnlyAfterFullOne`.
 
 A second tester found that a large write was deferred only if it was alone in its batch. Now any is (`syncDefersLargeWriteThatFitsTheGrownBatch`).
+A third found that, in both clients, a note then waited for a later large write of its own patient. A patient's writes now wait only from the large one on (the same test, and `slow-link.test.js`).
 
 **Cost.** The first large upload after small ones takes up to three more requests.
 

@@ -2,8 +2,9 @@
 import assert from 'node:assert/strict';
 import { it } from 'node:test';
 import { readPages, SlowPageError } from '../dist/protocol/page-reader.js';
+import { createEdit } from './support/cluster.js';
 import { createPageResponse, encodePage } from './support/responses.js';
-import { blockForever, DEFAULT_HANDLERS, openClient } from './support/scripted-client.js';
+import { blockForever, DEFAULT_HANDLERS, openClient, PATIENT } from './support/scripted-client.js';
 
 it('requests a slow page again once, with a smaller size', async (context) => {
   let nowMillis = performance.now();
@@ -42,6 +43,28 @@ it('requests smaller pages after an aborted sync', async (context) => {
   await client.sync();
 
   assert.deepEqual(pageSizes, [1 << 20, 64 << 10]);
+});
+
+it('pushes a note without the large write that follows it, also with a grown limit', async (context) => {
+  const batches = [];
+  const push = (request) => {
+    batches.push(JSON.parse(request.body).mutations.map(({ key }) => key));
+    return DEFAULT_HANDLERS.push(request);
+  };
+  const client = await openClient(context, { push });
+  await client.sync();
+  const writeNote = (record, length) =>
+    client.write(createEdit(PATIENT, record, { note: 'x'.repeat(length) }));
+  for (const record of ['first', 'second']) {
+    await writeNote(record, 40_000);
+  }
+  const noteKey = await writeNote('note', 10);
+  const photoKey = await writeNote('photo', 70_000);
+
+  await client.sync();
+
+  assert.equal(batches.find((keys) => keys.includes(noteKey)).includes(photoKey), false);
+  assert.ok(batches.flat().includes(photoKey));
 });
 
 it('reports a slow frame as soon as its rate is known', async (context) => {

@@ -63,7 +63,7 @@ export async function pushMutations(
     const patients = queue.listPatients().filter((patient) => !push.failedPatients.has(patient));
     return listQueuedMutations(queue, [...patients, ...push.failedPatients])
       .filter((mutations) => isInGroup(mutations, group))
-      .flat();
+      .flatMap((mutations) => (group.isLarge ? mutations : takeSmallPrefix(mutations)));
   };
   const token = (await database.read((state) => hasUnsentMutations(state, group)))
     ? await transport.probeConnection(route.selectBaseUrl())
@@ -166,6 +166,12 @@ function getGroup([first]: readonly QueuedMutation[]): PushGroup {
     .flatMap(({ set }) => [...set.values()])
     .reduce((length, { text }) => length + text.length, 0);
   return { team: first?.team, isLarge: textLength > INITIAL_PUSH_BYTES };
+}
+
+/** Returns the mutations before the first large one, which a later push sends. */
+function takeSmallPrefix(mutations: QueuedMutation[]): QueuedMutation[] {
+  const largeIndex = mutations.findIndex((mutation) => getGroup([mutation]).isLarge);
+  return largeIndex < 0 ? mutations : mutations.slice(0, largeIndex);
 }
 
 function isInGroup(mutations: readonly QueuedMutation[], { team, isLarge }: PushGroup): boolean {

@@ -32,7 +32,8 @@ final class TeamUploader extends BatchLoop {
   /** The results that the storage has refused so far, by sequence. */
   private final TreeMap<Long, MutationResult> unsavedResults = new TreeMap<>();
 
-  private final Set<String> deferredPatients = new HashSet<>();
+  /** For each deferred patient, the sequence from which its writes wait. */
+  private final Map<String, Long> deferredPatients = new HashMap<>();
 
   /** The last write that is pushed before those of the deferred patients. */
   private long deferralEndSequence = Long.MAX_VALUE;
@@ -174,7 +175,7 @@ final class TeamUploader extends BatchLoop {
                     return false;
                   }
                   String patient = write.mutation().patient();
-                  return !deferredPatients.contains(patient)
+                  return sequence < deferredPatients.getOrDefault(patient, Long.MAX_VALUE)
                       && !exceededQuotasByPatient.containsKey(patient);
                 })
             .iterator());
@@ -187,7 +188,7 @@ final class TeamUploader extends BatchLoop {
       if (!context.isFollowing
           && estimateBytes(write) > SizeLimit.INITIAL_BATCH_BYTES
           && deferredLargeSequences.add(write.sequence())) {
-        deferPatient(write);
+        deferredPatients.merge(write.mutation().patient(), write.sequence(), Math::min);
         deferralEndSequence = writeQueue.getLastSequence();
         return true;
       }
@@ -196,7 +197,7 @@ final class TeamUploader extends BatchLoop {
   }
 
   private void deferPatient(LocalWrite write) {
-    deferredPatients.add(write.mutation().patient());
+    deferredPatients.put(write.mutation().patient(), Long.MIN_VALUE);
     deferralEndSequence = Math.min(deferralEndSequence, writeQueue.getLastSequence());
   }
 

@@ -196,10 +196,13 @@ final class RequestFailureTest extends ScriptedClientTest {
     client.stopFollowing();
     String largeKey = writeNote("q3", 100_000);
     String otherKey = writeNote("q4", 10);
+    String laterLargeKey = writeNote("q4", 100_000);
 
     assertThat(startSync()).isNotDone();
 
-    assertThat(transport.getOpen(PUSH).getBody()).contains(otherKey).doesNotContain(largeKey);
+    assertThat(transport.getOpen(PUSH).getBody())
+        .contains(otherKey)
+        .doesNotContain(largeKey, laterLargeKey);
   }
 
   @Test

@@ -260,7 +260,7 @@ final class Batch {
   static Router.Match findLegalHoldRoute(Router router, String path, ApiException refusal) {
     Router.Match match;
     try {
-      match = router.findRoute("PUT", path);
+      match = router.findRoute("PUT", path.split("\\?", 2)[0]);
     } catch (ApiException _) {
       throw refusal;
     }

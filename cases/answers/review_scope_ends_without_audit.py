@@ -1,0 +1,27 @@
+"""A revoke that ends a review scope has an audit event."""
+
+import functools
+
+from checks import assert_equal, run_scenarios
+from cluster import Cluster
+
+
+def check_audit(user, is_member):
+    token = cluster.sign_token(sub=user, scope="review:north")
+    if is_member:
+        cluster.call_admin("PUT", f"teams/north/members/{user}")
+    assert_equal(cluster.send_with_retry("GET", "/v1/admin/held?team=north", token=token)[0], 200, "status before")
+    cluster.call_admin("DELETE", f"teams/north/members/{user}", {"sourceVersion": 5})
+    assert_equal(cluster.send_with_retry("GET", "/v1/admin/held?team=north", token=token)[0], 403, "status after")
+    actions = [event["action"] for event in cluster.call_admin("GET", f"audit?user={user}")["events"]]
+    assert_equal(actions[-1:], ["membership_revoked"], "the last audit event")
+
+
+with Cluster(heap="400m", partition_count=2, node_count=1, replica_count=1) as cluster:
+    cluster.create_teams(["north"], "nurse")
+    run_scenarios(
+        {
+            "a revoke of a reviewer without membership": functools.partial(check_audit, "reviewer", False),
+            "control: a revoke of a member": functools.partial(check_audit, "member", True),
+        }
+    )
