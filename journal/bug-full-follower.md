@@ -28,3 +28,6 @@ of the leader would then need a new kind of recovery.
 
 **Cost.** One node with 32 to 256 MiB free stops the writes of its partitions after at most 12 MiB of log, until it gets space or is stopped. With three nodes, those are all partitions.
 A required node stops new data of other partitions down to 32 MiB.
+
+**A third regression,** from the fix of those two: a second tester (a model) showed that assignments which add a team passed the full backlog, after which a second failure stopped revokes. Copies for mirrors now wait, and only a new home's is exempt.
+The first attempt kept the exemption of small handoffs, and failed, because the tester's patients compress to under 4 MiB. The case is `added_teams_with_full_follower`.

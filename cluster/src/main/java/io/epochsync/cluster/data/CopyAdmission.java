@@ -202,14 +202,16 @@ public final class CopyAdmission {
    * handoff. It has committed, so it may use a part of the reserve.
    *
    * @param isUrgent whether a purge or a loss of access waits for the handoff
+   * @param isForMirrors whether the copies are additional ones, and not that of a new home
    */
-  public HandoffStep reserveHandoffSpace(Copies remaining, int maxTeamCount, boolean isUrgent) {
+  public HandoffStep reserveHandoffSpace(
+      Copies remaining, int maxTeamCount, boolean isUrgent, boolean isForMirrors) {
     int teamCount = Math.min(maxTeamCount, remaining.teams().size());
     boolean isSmall = remaining.teams().size() * remaining.byteCount() <= MAX_SMALL_HANDOFF_BYTES;
     Floor floor = isUrgent ? Floor.URGENT : isSmall ? Floor.SMALL : Floor.LARGE;
 
-    // One full node must not stop moves, discharges and small reassignments.
-    if (floor == Floor.LARGE && remaining.teams().size() > 1) {
+    // One full node must not stop moves and discharges.
+    if (isForMirrors && !isUrgent) {
       requireAcceptance(remaining);
     }
 

@@ -241,7 +241,8 @@ public final class HandoffSender {
           new Copies(
               listRecipients(role).stream().map(Handoff.Recipient::team).toList(), byteCount),
           MAX_CONCURRENT_RECIPIENTS,
-          isUrgent);
+          isUrgent,
+          role == PatientCopy.Role.MIRROR);
     }
 
     private void continueAfter(CompletableFuture<?> step, Runnable continuation) {
