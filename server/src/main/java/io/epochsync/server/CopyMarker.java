@@ -11,6 +11,7 @@ import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -56,14 +57,17 @@ record CopyMarker(Path dataDirectory) {
 
   /** Renews the marker on the executor of {@link #scheduleRenewals}. */
   CompletableFuture<Void> requestRenewal(ScheduledExecutorService executor) {
-    return CompletableFuture.completedFuture(this)
-        .thenApplyAsync(CopyMarker::tryRenewMarker, executor)
-        .thenCompose(
-            isRenewed ->
-                isRenewed
-                    ? CompletableFuture.allOf()
-                    : Failures.createUnavailable(
-                        "cannot renew the marker file in " + dataDirectory));
+    try {
+      return CompletableFuture.supplyAsync(this::tryRenewMarker, executor)
+          .thenCompose(
+              isRenewed ->
+                  isRenewed
+                      ? CompletableFuture.allOf()
+                      : Failures.createUnavailable(
+                          "cannot renew the marker file in " + dataDirectory));
+    } catch (RejectedExecutionException _) {
+      return Failures.createUnavailable("the node is stopping");
+    }
   }
 
   private boolean tryRenewMarker() {

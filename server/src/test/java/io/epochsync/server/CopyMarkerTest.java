@@ -2,6 +2,7 @@ package io.epochsync.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochsync.consensus.UnavailableException;
 import io.epochsync.core.testing.Conditions;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -32,6 +33,15 @@ final class CopyMarkerTest {
     Files.createFile(copiedMarker);
 
     assertThat(marker.isCopy()).isTrue();
+  }
+
+  @Test
+  void renewalOnAStoppingNodeIsUnavailable(@TempDir Path directory) {
+    ScheduledExecutorService executor = Executors.newSingleThreadScheduledExecutor();
+    executor.close();
+
+    assertThat(new CopyMarker(directory).requestRenewal(executor).exceptionNow())
+        .isInstanceOf(UnavailableException.class);
   }
 
   @Test
