@@ -1,17 +1,10 @@
-# Open: a held write inherits a future `heldAt`
+# A held write inherited a future `heldAt`
 
 An independent tester (a model) named it as a lead, and a developer (a model) reproduced it in a unit test. Release 0.3.0 has the same rule.
 
-## Cause
-
-`heldAt` is also the order of a patient's held and discarded writes, so `HomeWriter.createHold` makes it later than the last one. After a write was held while the leader's clock
-was ahead, that patient's next writes get times from the future too. `oldestHeldAt` and `epochsync_held_write_age_seconds` use them, so the backlog alert can be late.
-
-## Why it is open
-
-No change of the time alone is right: the true time would sort a write before one that it depends on, and a group is released in that order. The fix is a separate
-order in `HeldWrite` and `HeldTotals`, which changes the stored ledgers, rosters, handoffs and backups. It was not attempted.
-
-## Test
-
-`ReviewDecisionTest.arrivalTimeIsNotYetCorrectAfterAClockWasAhead`, which expects its failure
+- **Cause.** `heldAt` was also the order of a patient's held and discarded writes, so `HomeWriter.createHold` made it later than the last one. After a write was held while the leader's clock
+  was ahead, that patient's next writes got times from the future too. `oldestHeldAt` and `epochsync_held_write_age_seconds` use them, so the backlog alert was late.
+- **Rejected.** The true time alone would sort a write before one that it depends on, and a group is released in that order. An empty key as the flag failed `JournalRowTest`, whose entries can have one.
+- **Fix.** From feature level 4 on, a `HeldWrite` whose order is a minute or more after its arrival stores the difference, and reports show the arrival. The write from the wrong clock keeps that clock's time.
+- **Cost.** Up to 8 bytes for such a write. A flag in the stored reason announces them, so all other rows keep their encoding. `heldAt` can now decrease within a patient's listing.
+- **Test.** `ReviewDecisionTest.arrivalTimeIsCorrectAfterAClockWasAhead`, which also moves the patient.

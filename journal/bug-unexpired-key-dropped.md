@@ -11,8 +11,8 @@ The manual stated the limits, and an independent reviewer (a model) pointed out 
   A revoke, suspension or purge of a patient that ends present access now fits beyond the limits of its target: `CallKeyLimitTest.callsThatEndAccessFitAfterOtherRevokesHaveFilledTheReserve`.
 - **Further gaps,** from the same tester. On an idle partition, the empty entries began only with the first refusal, so results from hours ago still counted. They now begin at a quarter of the limit
   (`resultsOfAFullTargetExpireOnAnIdlePartitionWithoutARefusal`). At the controller's limit, a restore could be declared but not opened; the opening of a closed cluster now has the reserve too (`ControllerTest`).
-- **Open.** An independent reviewer (a model) showed that a new leader does not know which targets are nearly full, so it logs empty entries only from its first refusal. `resultsOnAnIdlePartitionDoNotYetExpireAfterALeaderChange`
-  expects that. Left to try: log them on every partition with unexpired results, at the cost of an entry every 5 s for 15 minutes after each call.
+- **After a leader change,** as an independent reviewer (a model) showed, the new leader did not know which targets were nearly full, and logged empty entries only from its first refusal. The ledger's head row now stores
+  when such targets expire (`resultsOnAnIdlePartitionExpireAfterALeaderChange`). Empty entries on every partition with unexpired results were rejected: they would follow each call for 15 minutes.
 - **Side effect.** An import stored a result for each line, so one with over 6,000 lines for one patient would have got 503 at every repeat. The result of the patient's last line now stands for its skipped ones.
 - **Cost.** 503 at these limits, for 15 minutes with the CLI's expiry and for a day at most. The smallest heap takes 402,654 keys of other calls than removals. `RecentCalls` has a new encoding. Speed was not measured.
 - **Check.** One node with one partition and 384 MiB refused none of five keyed imports of 20,000 patients, 60,000 keyed reassignments in 45 s, and a batch of 2,000 purges, and still knew its first key.

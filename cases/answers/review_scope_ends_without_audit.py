@@ -13,8 +13,10 @@ def check_audit(user, is_member):
     assert_equal(cluster.send_with_retry("GET", "/v1/admin/held?team=north", token=token)[0], 200, "status before")
     cluster.call_admin("DELETE", f"teams/north/members/{user}", {"sourceVersion": 5})
     assert_equal(cluster.send_with_retry("GET", "/v1/admin/held?team=north", token=token)[0], 403, "status after")
+    cluster.call_admin("DELETE", f"teams/north/members/{user}", {"sourceVersion": 6})
     actions = [event["action"] for event in cluster.call_admin("GET", f"audit?user={user}")["events"]]
-    assert_equal(actions[-1:], ["membership_revoked"], "the last audit event")
+    expected = ["membership_granted", "membership_revoked"] if is_member else ["review_scope_revoked"]
+    assert_equal(actions, expected, "the audit events")
 
 
 with Cluster(heap="400m", partition_count=2, node_count=1, replica_count=1) as cluster:

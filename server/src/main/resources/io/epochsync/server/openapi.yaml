@@ -1663,7 +1663,8 @@ components:
         action: {enum: [patient_created, patient_assigned, patient_purged, records_purged, membership_granted,
           membership_revoked, device_revoked, late_notes_enabled, late_notes_disabled, late_note_accepted,
           held_write_released, held_write_discarded, admission_requested,
-          discarded_write_purged, user_suspended, user_resumed, legal_hold_placed, legal_hold_released]}
+          discarded_write_purged, user_suspended, user_resumed, legal_hold_placed, legal_hold_released,
+          review_scope_revoked]}
         patient: {type: [string, "null"]}
         user: {type: [string, "null"]}
         teams: {type: array, items: {$ref: "#/components/schemas/Id"}}

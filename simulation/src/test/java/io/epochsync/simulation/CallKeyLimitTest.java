@@ -89,7 +89,7 @@ final class CallKeyLimitTest {
 
   /** Expects the failure of a known issue. */
   @Test
-  void resultsOnAnIdlePartitionDoNotYetExpireAfterALeaderChange() {
+  void resultsOnAnIdlePartitionExpireAfterALeaderChange() {
     for (int index = 0; index < CallLedger.MAX_TARGET_OPERATIONS; index++) {
       setMembership("grant" + index, true);
     }
@@ -98,9 +98,6 @@ final class CallKeyLimitTest {
     scenario.leader.startProcess();
     scenario.scheduler.runFor(20 * 60_000);
 
-    assertThatThrownBy(() -> setMembership("later", true)).hasMessageContaining("recent calls");
-
-    scenario.scheduler.runFor(16 * 60_000);
     assertThat(setMembership("later", true)).isEqualTo(Status.UNCHANGED);
   }
 

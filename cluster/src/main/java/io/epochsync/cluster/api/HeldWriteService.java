@@ -24,6 +24,7 @@ public interface HeldWriteService {
   /**
    * A held or discarded mutation without its operations.
    *
+   * @param heldAtMillis orders the patient's writes
    * @param admissionTeam the team to which a release admits the patient, or null if it does not
    */
   record HeldSummary(
@@ -33,6 +34,7 @@ public interface HeldWriteService {
       String device,
       MutationResult.Reason reason,
       long heldAtMillis,
+      long arrivalMillis,
       @Nullable String admissionTeam) {}
 
   /**

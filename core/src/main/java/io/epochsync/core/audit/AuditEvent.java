@@ -40,7 +40,8 @@ public record AuditEvent(
     USER_SUSPENDED,
     USER_RESUMED,
     LEGAL_HOLD_PLACED,
-    LEGAL_HOLD_RELEASED
+    LEGAL_HOLD_RELEASED,
+    REVIEW_SCOPE_REVOKED
   }
 
   public AuditEvent withoutRecords() {
@@ -108,6 +109,23 @@ public record AuditEvent(
     List<String> teamNames = teams.stream().map(TeamRef::name).toList();
     return new AuditEvent(
         timeMillis, request.actor(), action, target, teamNames, records, device, key, purge);
+  }
+
+  /**
+   * Returns the event of a revoke that has ended no membership, but the reviews of {@code team}.
+   */
+  public static AuditEvent ofReviewScopeRevoke(
+      String actor, Target user, String team, long timeMillis) {
+    return new AuditEvent(
+        timeMillis,
+        actor,
+        Action.REVIEW_SCOPE_REVOKED,
+        user,
+        List.of(team),
+        List.of(),
+        null,
+        null,
+        null);
   }
 
   public static AuditEvent ofLateNoteSetting(

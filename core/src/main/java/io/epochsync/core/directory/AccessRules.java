@@ -361,12 +361,9 @@ final class AccessRules {
               new UserEntry.SourceVersion(team.name(), membership.sourceVersion()));
     }
     entry.user = user.withSourceVersions(versions);
-    boolean endsReviews = featureLevel.getAsInt() >= FeatureLevel.ATOMIC_CALLS;
     if (teams.contains(team) == membership.isMember()) {
       // A revoke can overtake its grant, which is then outdated.
-      return endsReviews
-              && !entry.user.listRevokedTeams().equals(user.listRevokedTeams())
-              && !membership.isMember()
+      return endsReviewScope(membership, user, entry.user)
           ? fenceReviews(
               entry,
               Lists.union(entry.reviewPartitions, List.of(team.partition())),
@@ -382,10 +379,18 @@ final class AccessRules {
           : fenceReviews(entry, entry.reviewPartitions, progress);
     }
     entry.suspendedTeams = newTeams;
-    if (endsReviews && !membership.isMember()) {
+    if (featureLevel.getAsInt() >= FeatureLevel.ATOMIC_CALLS && !membership.isMember()) {
       entry.user = entry.user.withFormerTeam(team);
     }
     return Progress.finish(AccessOutcome.of(AccessOutcome.Status.CHANGED, 0));
+  }
+
+  /** Returns whether {@code membership} has ended a review scope that {@code previous} permits. */
+  boolean endsReviewScope(
+      AccessOperation.SetMembership membership, UserEntry previous, UserEntry current) {
+    return featureLevel.getAsInt() >= FeatureLevel.ATOMIC_CALLS
+        && !membership.isMember()
+        && !current.listRevokedTeams().equals(previous.listRevokedTeams());
   }
 
   /**

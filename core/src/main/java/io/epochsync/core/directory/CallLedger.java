@@ -62,6 +62,9 @@ public final class CallLedger extends Persistent {
   /** The clock stands still from this time on, at which every operation has expired. */
   private long operationsExpiryMillis;
 
+  /** The time at which the operations of all targets with a quarter of their limit have expired. */
+  private long largeTargetExpiryMillis;
+
   /**
    * An idempotency key.
    *
@@ -73,7 +76,11 @@ public final class CallLedger extends Persistent {
   /** An access operation, and its result once it has finished. */
   record Operation(long id, long retainedUntilMillis, @Nullable AccessResult result) {}
 
-  private record Head(long clockMillis, long lastEntryMillis, long operationsExpiryMillis) {}
+  private record Head(
+      long clockMillis,
+      long lastEntryMillis,
+      long operationsExpiryMillis,
+      @Nullable Long largeTargetExpiryMillis) {}
 
   CallLedger(ChangeTracker changes, IntSupplier featureLevel) {
     this.featureLevel = featureLevel;
@@ -84,9 +91,9 @@ public final class CallLedger extends Persistent {
     return clockMillis;
   }
 
-  /** Returns the time on the ledger's clock by which the results of all targets have expired. */
-  public long getOperationsExpiryMillis() {
-    return operationsExpiryMillis;
+  /** Returns whether a target that has reached a quarter of its limit has unexpired operations. */
+  public boolean hasLargeTarget() {
+    return clockMillis < largeTargetExpiryMillis;
   }
 
   public int getCallCount() {
@@ -207,6 +214,7 @@ public final class CallLedger extends Persistent {
           clockMillis = head.clockMillis;
           lastEntryMillis = head.lastEntryMillis;
           operationsExpiryMillis = head.operationsExpiryMillis;
+          largeTargetExpiryMillis = Objects.requireNonNullElse(head.largeTargetExpiryMillis, 0L);
         });
   }
 
@@ -215,7 +223,7 @@ public final class CallLedger extends Persistent {
     checkpoint.putRow(
         Table.CALL_HEAD.getPrefix(),
         HEAD_CODEC,
-        new Head(clockMillis, lastEntryMillis, operationsExpiryMillis));
+        new Head(clockMillis, lastEntryMillis, operationsExpiryMillis, largeTargetExpiryMillis));
   }
 
   /**
@@ -284,6 +292,9 @@ public final class CallLedger extends Persistent {
     entry.operations = List.copyOf(operations);
     entry.markDirty();
     operationsExpiryMillis = Math.max(operationsExpiryMillis, operation.retainedUntilMillis + 1);
+    if (!dropsUnexpiredCalls() && operations.size() >= MAX_TARGET_OPERATIONS / 4) {
+      largeTargetExpiryMillis = operationsExpiryMillis;
+    }
     changes.markDirty(this);
   }
 

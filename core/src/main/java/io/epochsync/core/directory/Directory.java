@@ -272,12 +272,6 @@ public final class Directory {
     return entry == null ? null : calls.findSpaceMillis(entry, request);
   }
 
-  /** Returns the number of results that {@code target} stores, including expired ones. */
-  public int countResults(Target target) {
-    DirectoryEntry entry = findEntry(target);
-    return entry == null ? 0 : entry.operations.size();
-  }
-
   public CallLedger getCallLedger() {
     return calls;
   }
@@ -429,6 +423,13 @@ public final class Directory {
     }
     if (!entry.toUserListing().equals(previousUser)) {
       changeListener.onUserChanged(entry.toUserListing());
+    }
+    if (request.operation() instanceof AccessOperation.SetMembership membership
+        && progress.outcome().status() == AccessOutcome.Status.UNCHANGED
+        && rules.endsReviewScope(membership, previousUser.entry(), entry.user)) {
+      auditLog.append(
+          AuditEvent.ofReviewScopeRevoke(
+              request.actor(), entry.target, membership.team().name(), timeMillis));
     }
     return progress;
   }

@@ -91,7 +91,9 @@ public final class RecordCodec<T> {
   }
 
   private static boolean isPlainRecord(Class<?> type) {
-    return type.isRecord() && !BASIC_CODECS.containsKey(type);
+    return type.isRecord()
+        && !BASIC_CODECS.containsKey(type)
+        && !SelfEncoding.class.isAssignableFrom(type);
   }
 
   private static <T> RecordCodec<T> create(

@@ -37,7 +37,7 @@ public record HeldReview(
     long version = image.getVersion();
     for (ReleasePlan.Step step : plan.steps()) {
       HeldWrite write = step.held().write();
-      commits.put(++version, new CommitLog.Commit(write.author().user(), write.heldAtMillis()));
+      commits.put(++version, new CommitLog.Commit(write.author().user(), write.getArrivalMillis()));
     }
     return new HeldReview(
         image.readHeldMutations(keys).getFirst(),

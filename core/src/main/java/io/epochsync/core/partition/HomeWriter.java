@@ -177,11 +177,12 @@ public record HomeWriter(
         JournalEntry.NO_CONFLICTS,
         operations,
         new HeldWrite(
-            mutation.key(),
-            author,
-            reason,
-            heldAtMillis,
-            operations.getByteCount() + (basis == null ? 0 : basis.estimateBytes())),
+                mutation.key(),
+                author,
+                reason,
+                heldAtMillis,
+                operations.getByteCount() + (basis == null ? 0 : basis.estimateBytes()))
+            .withArrival(featureLevel < FeatureLevel.ATOMIC_CALLS ? 0 : timeMillis),
         getJournalMillis(),
         statedVersion > version && statedVersion != Mutation.UNSEEN_PATIENT ? 0 : statedVersion,
         "",

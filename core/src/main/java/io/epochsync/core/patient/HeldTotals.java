@@ -8,7 +8,7 @@ import java.util.Collection;
  *
  * @param count includes the discarded writes, as does {@code byteCount}
  * @param firstHeldAtMillis the arrival time of the oldest write that is not discarded, or 0
- * @param lastHeldAtMillis the arrival time of the newest write, or 0
+ * @param lastHeldAtMillis the greatest {@link HeldWrite#heldAtMillis}, or 0
  */
 public record HeldTotals(
     int count,
@@ -44,13 +44,13 @@ public record HeldTotals(
   HeldTotals addWrite(HeldWrite write) {
     boolean isFirst =
         !write.isDiscarded()
-            && (getUndecidedCount() == 0 || write.heldAtMillis() < firstHeldAtMillis);
+            && (getUndecidedCount() == 0 || write.getArrivalMillis() < firstHeldAtMillis);
     return new HeldTotals(
         count + 1,
         byteCount + write.byteCount(),
         discardedCount + (write.isDiscarded() ? 1 : 0),
         discardedBytes + (write.isDiscarded() ? write.byteCount() : 0),
-        isFirst ? write.heldAtMillis() : firstHeldAtMillis,
+        isFirst ? write.getArrivalMillis() : firstHeldAtMillis,
         Math.max(lastHeldAtMillis, write.heldAtMillis()));
   }
 }

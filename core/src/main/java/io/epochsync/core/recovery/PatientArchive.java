@@ -323,11 +323,12 @@ final class PatientArchive {
         JournalEntry.NO_CONFLICTS,
         entry.operations(),
         new HeldWrite(
-            key,
-            original == null ? new Author(entry.user(), "") : original.author(),
-            original == null || isLost ? MutationResult.Reason.BASE_LOST : original.reason(),
-            lastHeldMillis,
-            entry.operations().getByteCount()),
+                key,
+                original == null ? new Author(entry.user(), "") : original.author(),
+                original == null || isLost ? MutationResult.Reason.BASE_LOST : original.reason(),
+                lastHeldMillis,
+                entry.operations().getByteCount())
+            .withArrival(entry.timeMillis()),
         entry.timeMillis(),
         Math.min(entry.baseVersion(), version),
         "",

@@ -5,7 +5,6 @@ import static io.epochsync.core.testing.TestCluster.NORTH;
 import static io.epochsync.core.testing.TestCluster.NURSE;
 import static io.epochsync.core.testing.TestCluster.SOUTH;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochsync.core.command.Authority;
 import io.epochsync.core.command.Command;
@@ -147,7 +146,7 @@ final class ReviewDecisionTest {
   }
 
   @Test
-  void arrivalTimeIsNotYetCorrectAfterAClockWasAhead() {
+  void arrivalTimeIsCorrectAfterAClockWasAhead() {
     long leadMillis = 86_400_000;
     cluster.advanceTime(leadMillis);
     holdWrite(NORTH, "ahead");
@@ -155,11 +154,16 @@ final class ReviewDecisionTest {
 
     holdWrite(NORTH, "corrected");
 
-    long heldAtMillis = listTotals(cluster.getLeader(NORTH), NORTH).getFirst().lastHeldAtMillis();
-    assertThatThrownBy(
-            () -> assertThat(heldAtMillis).as("heldAt").isEqualTo(cluster.getTimeMillis()))
-        .isInstanceOf(AssertionError.class)
-        .hasMessageContaining("heldAt");
+    long arrivalMillis = cluster.getTimeMillis();
+    cluster.resolveHeldWrite(NORTH, "p1", "a", false);
+    cluster.resolveHeldWrite(NORTH, "p1", "b", false);
+    cluster.assignPatient("p1", SOUTH);
+
+    HeldTotals totals = listTotals(cluster.getLeader(SOUTH), SOUTH).getFirst();
+    assertThat(totals.firstHeldAtMillis()).as("oldestHeldAt").isEqualTo(arrivalMillis);
+    assertThat(totals.lastHeldAtMillis())
+        .as("order")
+        .isEqualTo(arrivalMillis - 1000 + leadMillis + 1);
   }
 
   @Test

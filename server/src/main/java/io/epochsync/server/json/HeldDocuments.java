@@ -35,7 +35,7 @@ public final class HeldDocuments {
             .put(
                 "status",
                 summary.reason() == MutationResult.Reason.DISCARDED ? "discarded" : "held")
-            .put("heldAt", Documents.formatTime(summary.heldAtMillis()));
+            .put("heldAt", Documents.formatTime(summary.arrivalMillis()));
     return summary.admissionTeam() == null
         ? description
         : description.put("admissionTeam", summary.admissionTeam());
@@ -145,7 +145,7 @@ public final class HeldDocuments {
             .put("user", write.author().user())
             .put("device", write.author().device())
             .put("reason", write.reason().getWireName())
-            .put("heldAt", Documents.formatTime(write.heldAtMillis()))
+            .put("heldAt", Documents.formatTime(write.getArrivalMillis()))
             .putPOJO("dependsOn", step.dependsOn())
             .putPOJO("missingDependencies", step.missingDependencies())
             .put("action", step.isCopy() ? "copy" : "release");

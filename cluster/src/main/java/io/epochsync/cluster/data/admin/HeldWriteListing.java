@@ -338,6 +338,7 @@ public final class HeldWriteListing {
         write.author().device(),
         write.reason(),
         write.heldAtMillis(),
+        write.getArrivalMillis(),
         admissionTeam == null ? null : admissionTeam.name());
   }
 }

@@ -33,9 +33,7 @@ final class CallKeyLimit {
   private final PartitionReplica replica;
   private final Consumer<Command> commit;
 
-  /**
-   * The time on the ledger's clock at which the results of all nearly full targets have expired.
-   */
+  /** The time on the ledger's clock at which the results of all full targets have expired. */
   private long targetExpiryMillis = -1;
 
   private boolean isTickScheduled;
@@ -78,11 +76,7 @@ final class CallKeyLimit {
    */
   @Nullable ApiException findTargetRefusal(Command.Submit submit) {
     Directory directory = replica.getState().getDirectory();
-    // Their retention must pass on an idle partition too, before any call is refused.
-    if (directory.countResults(submit.target()) >= CallLedger.MAX_TARGET_OPERATIONS / 4) {
-      targetExpiryMillis = Math.max(targetExpiryMillis, getLedger().getOperationsExpiryMillis());
-      scheduleTick();
-    }
+    scheduleExpiry();
     Long expiryMillis = directory.findSpaceMillis(submit.target(), submit.request());
     if (expiryMillis == null) {
       return null;
@@ -93,6 +87,13 @@ final class CallKeyLimit {
         "%s stores the results of %d recent calls or more, and accepts this one only when some have expired"
             .formatted(submit.target().id(), CallLedger.MAX_TARGET_OPERATIONS),
         TICK_MILLIS);
+  }
+
+  /** Lets the results of a large target expire on an idle partition too, before any refusal. */
+  void scheduleExpiry() {
+    if (getLedger().hasLargeTarget()) {
+      scheduleTick();
+    }
   }
 
   void close() {
@@ -122,7 +123,9 @@ final class CallKeyLimit {
         () -> {
           isTickScheduled = false;
           if (!isClosed
-              && (hasKeys(KeyShare.PART) || getLedger().getClockMillis() < targetExpiryMillis)) {
+              && (hasKeys(KeyShare.PART)
+                  || getLedger().hasLargeTarget()
+                  || getLedger().getClockMillis() < targetExpiryMillis)) {
             commit.accept(new Command.Trim(List.of()));
             scheduleTick();
           }

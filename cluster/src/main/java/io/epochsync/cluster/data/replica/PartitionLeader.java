@@ -135,6 +135,7 @@ public final class PartitionLeader {
     replica.getState().getOutboxes().forEach(shipper::scheduleDelivery);
     replica.getState().getOutgoingHandoffs().listHandoffs().forEach(handoffs::scheduleHandoff);
     replica.getState().getDirectory().listPendingFences().forEach(access::scheduleFence);
+    callKeys.scheduleExpiry();
   }
 
   /** Fails everything that waits for this term. */
