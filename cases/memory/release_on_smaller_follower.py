@@ -1,36 +1,71 @@
-"""A follower with the smallest heap applies the largest release that a leader with a large heap accepts."""
+"""A large release that a leader with a large heap decides stops no follower with the smallest heap."""
 
 from checks import assert_equal, assert_true, run_scenarios
 from cluster import Cluster, create_mutation, generate_text
 
-WRITE_COUNT = 62
+TEAMS = ["north", "south", "east"]
+LARGE_HEAP = "2g"
+SMALLEST_HEAP = "384m"
+RELEASE_PATH = "patients/p1/held/release"
 
 
-def check_release():
-    with Cluster(heap="2g", partition_count=1) as cluster:
-        teams = ["north", "south", "east"]
-        token = cluster.create_teams(teams, "nurse")
-        cluster.assign_patients({"p1": teams})
+def hold_group(cluster, write_count, write_bytes):
+    """Returns (token, keys) of one group of held writes."""
+    token = cluster.create_teams(TEAMS, "nurse")
+    cluster.assign_patients({"p1": TEAMS})
+    keys = []
+    for index in range(write_count):
+        after = [{"key": key} for key in keys[-1:]]
+        fields = {"photo": generate_text(write_bytes)}
+        write = create_mutation("p1", f"r{index}", fields, after=after, needsReview=True)
+        assert_equal(cluster.push_until_final(token, [write])[0]["status"], "held", "the status of a write")
+        keys.append(write["key"])
+    return token, keys
+
+
+def start_with_heap(cluster, node, heap):
+    cluster.heap = heap
+    cluster.start_node(node)
+    assert_true(cluster.wait_until_settled(), f"the cluster did not settle after the start with {heap}")
+
+
+def check_records(cluster, token, node, expected_count):
+    for team in TEAMS:
+        events, _ = cluster.pull_until_current(team, token, nodes=[node])
+        records = [record for event in events for record in event.get("records", [])]
+        assert_equal(len(records), expected_count, f"the number of records of {team} on the follower")
+
+
+def check_refusal():
+    """With the smallest heap, each of these writes takes a whole region of the collector, twice its size."""
+    with Cluster(heap=LARGE_HEAP, partition_count=1) as cluster:
+        token, keys = hold_group(cluster, 116, 530_000)
+        cluster.call_admin("POST", "export")
         follower = cluster.list_replicas("north", token)[-1]
         cluster.stop_nodes(follower)
-        cluster.heap = "384m"
-        cluster.start_node(follower)
-        assert_true(cluster.wait_until_settled(), "the cluster did not settle after the restart")
-        keys = []
-        for index in range(WRITE_COUNT):
-            after = [{"key": key} for key in keys[-1:]]
-            write = create_mutation(
-                "p1", f"r{index}", {"photo": generate_text(1_000_000)}, after=after, needsReview=True
-            )
-            assert_equal(cluster.push_until_final(token, [write])[0]["status"], "held", "the status of a write")
-            keys.append(write["key"])
+        start_with_heap(cluster, follower, SMALLEST_HEAP)
 
-        cluster.call_admin("POST", "patients/p1/held/release", {"keys": keys}, timeout=60)
+        status, body = cluster.send_with_retry("POST", "/v1/admin/" + RELEASE_PATH, {"keys": keys}, timeout=60)
+        check_records(cluster, token, follower, len(keys) if status == 200 else 0)
+        assert_equal(status, 409, "the status of the release")
+        assert_true("the heap of" in body["detail"], f"the refusal does not name its cause: {body}")
 
-        for team in teams:
-            events, _ = cluster.pull_until_current(team, token, nodes=[follower])
-            records = [record for event in events for record in event.get("records", [])]
-            assert_equal(len(records), WRITE_COUNT, f"the number of records of {team} on the follower")
+        cluster.stop_nodes(follower)
+        start_with_heap(cluster, follower, LARGE_HEAP)
+        cluster.call_admin("POST", RELEASE_PATH, {"keys": keys}, timeout=60)
+        check_records(cluster, token, follower, len(keys))
 
 
-run_scenarios({"62 MB for three teams": check_release})
+def check_catch_up():
+    with Cluster(heap=LARGE_HEAP, partition_count=1) as cluster:
+        token, keys = hold_group(cluster, 62, 1_000_000)
+        follower = cluster.list_replicas("north", token)[-1]
+        cluster.stop_nodes(follower)
+
+        cluster.call_admin("POST", RELEASE_PATH, {"keys": keys}, timeout=60)
+        start_with_heap(cluster, follower, SMALLEST_HEAP)
+
+        check_records(cluster, token, follower, len(keys))
+
+
+run_scenarios({"the follower runs": check_refusal, "the follower restarts with a smaller heap": check_catch_up})

@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  * Each consumer enforces its own grant and reports its usage. Thread-safe.
  */
 public final class MemoryPool {
+  /** A node does not start with a smaller heap. */
+  public static final int MIN_HEAP_MEGABYTES = 384;
+
   /** The rest holds connections and the data of running tasks, and is the collector's reserve. */
   private static final int HEAP_PERCENT = 60;
 

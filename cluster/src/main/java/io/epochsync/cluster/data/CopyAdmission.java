@@ -59,17 +59,21 @@ public final class CopyAdmission {
   private static final long HANDOFF_RESERVE_BYTES =
       ConsensusConfig.DEFAULT.minFreeDiskBytes() + (192 << 20);
 
-  private static final RecordCodec<DiskSpace> CODEC = RecordCodec.of(DiskSpace.class);
+  private static final RecordCodec<Capacity> CODEC = RecordCodec.of(Capacity.class);
 
   private final EventLoop loop;
   private final PeerRpc rpc;
   private final ClusterView view;
   private final DiskPool disk;
+  private final ReleaseLimits releaseLimits;
 
   /** Returns the error for any copy in a partition, or null. */
   private final IntFunction<@Nullable ApiException> findPartitionRefusal;
 
   private final Map<Integer, Announcement> announcementsByNode = new HashMap<>();
+
+  /** What a node announces. Its limit of a release needs no message of its own. */
+  private record Capacity(DiskSpace space, long releaseLimitBytes) {}
 
   private record Announcement(DiskSpace space, long receivedMillis) {}
 
@@ -156,18 +160,22 @@ public final class CopyAdmission {
       PeerRpc rpc,
       ClusterView view,
       DiskPool disk,
+      ReleaseLimits releaseLimits,
       IntFunction<@Nullable ApiException> findPartitionRefusal) {
     this.loop = loop;
     this.rpc = rpc;
     this.view = view;
     this.disk = disk;
+    this.releaseLimits = releaseLimits;
     this.findPartitionRefusal = findPartitionRefusal;
 
     rpc.registerHandler(
         RpcTypes.ANNOUNCE_DISK_SPACE,
         (node, bytes) -> {
+          Capacity capacity = CODEC.decode(bytes);
           announcementsByNode.put(
-              node, new Announcement(CODEC.decode(bytes), loop.getMonotonicMillis()));
+              node, new Announcement(capacity.space, loop.getMonotonicMillis()));
+          releaseLimits.recordLimit(node, capacity.releaseLimitBytes);
           return completedFuture(new byte[0]);
         });
   }
@@ -270,7 +278,9 @@ public final class CopyAdmission {
   }
 
   void announceSpace() {
-    disk.findSpace().map(CODEC::encode).ifPresent(this::sendAnnouncement);
+    disk.findSpace()
+        .map(space -> CODEC.encode(new Capacity(space, releaseLimits.localLimitBytes)))
+        .ifPresent(this::sendAnnouncement);
   }
 
   private void sendAnnouncement(byte[] request) {

@@ -86,7 +86,11 @@ public record DataPlaneConfig(
    * several copies of them.
    */
   public long getMaxReviewBytes() {
-    return Math.max(memory.getTotalBytes() / 9, PartitionConfig.MIN_REVIEW_BYTES);
+    return computeMaxReviewBytes(memory);
+  }
+
+  static long computeMaxReviewBytes(MemoryPool shardMemory) {
+    return Math.max(shardMemory.getTotalBytes() / 9, PartitionConfig.MIN_REVIEW_BYTES);
   }
 
   /**

@@ -57,6 +57,7 @@ public final class ShortageGuard {
   private static final RecordCodec<Response> RESPONSE_CODEC = RecordCodec.of(Response.class);
 
   public final CopyAdmission copies;
+  public final ReleaseLimits releaseLimits;
 
   private final Shard shard;
   private final EventLoop loop;
@@ -120,7 +121,9 @@ public final class ShortageGuard {
     this.view = view;
     this.config = config;
     this.replicas = replicas;
-    copies = new CopyAdmission(loop, rpc, view, config.disk(), this::findBacklogRefusal);
+    releaseLimits = new ReleaseLimits(view, config.getMaxReviewBytes());
+    copies =
+        new CopyAdmission(loop, rpc, view, config.disk(), releaseLimits, this::findBacklogRefusal);
     rpc.registerHandler(
         RpcTypes.ANNOUNCE_SHORTAGE,
         (node, bytes) -> {

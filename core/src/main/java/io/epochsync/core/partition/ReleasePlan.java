@@ -97,12 +97,16 @@ public record ReleasePlan(
         + image.countPageBytes(writes.stream().flatMap(held -> listRecords(held).stream()));
   }
 
-  /** Returns why a plan with {@code inputBytes} exceeds {@code maxBytes}, or null if it fits. */
-  public static @Nullable String findExceededLimit(long inputBytes, long maxBytes) {
+  /**
+   * Returns why a plan with {@code inputBytes} exceeds {@code maxBytes}, which is the limit of
+   * {@code nodeDescription}, or null if it fits.
+   */
+  public static @Nullable String findExceededLimit(
+      long inputBytes, long maxBytes, String nodeDescription) {
     return inputBytes <= maxBytes
         ? null
-        : "the groups and their records have %d bytes, and the heap of this node permits %d at once"
-            .formatted(inputBytes, maxBytes);
+        : "the groups and their records have %d bytes, and the heap of %s permits %d at once"
+            .formatted(inputBytes, nodeDescription, maxBytes);
   }
 
   /**

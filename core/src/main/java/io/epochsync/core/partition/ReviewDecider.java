@@ -76,7 +76,7 @@ public final class ReviewDecider {
     } else {
       switch (review.action()) {
         case RELEASE, COPY, RELEASE_WITHOUT_CONFLICTS, COPY_WITHOUT_CONFLICTS ->
-            decider.releaseGroups(review, partition.config);
+            decider.releaseGroups(review, partition.config, reservation.followerLimitBytes);
         case DISCARD -> decider.discardUncopiedWrites(review.keys());
         case WITHDRAW -> decider.withdrawWrites(review.keys(), review.actor());
       }
@@ -232,7 +232,8 @@ public final class ReviewDecider {
     }
   }
 
-  private void releaseGroups(Command.Review review, PartitionConfig config) {
+  private void releaseGroups(
+      Command.Review review, PartitionConfig config, long followerLimitBytes) {
     boolean isCopy = review.action().isCopy();
     HeldGroups groups = new HeldGroups(image);
     List<HeldMutation> writes = groups.listGroups(review.keys());
@@ -245,7 +246,11 @@ public final class ReviewDecider {
             .toList();
     String exceededLimit =
         ReleasePlan.findExceededLimit(
-            ReleasePlan.countWriteInputBytes(image, writes), config.maxReviewBytes());
+            ReleasePlan.countWriteInputBytes(image, writes),
+            Math.min(config.maxReviewBytes(), followerLimitBytes),
+            followerLimitBytes < config.maxReviewBytes()
+                ? "a follower, which is smaller or not known yet,"
+                : "this node");
     ReleasePlan.Trial trial = null;
     if (!missingKeys.isEmpty()) {
       setOutcome(review.keys().getFirst(), new WriteOutcome.Incomplete(missingKeys));

@@ -264,7 +264,6 @@ public record NodeConfig(
       int minFreeDiskMegabytes) {
     private static final int HEAP_BYTES_PER_CONNECTION = 64 << 10;
     private static final int MIN_BUDGET_MEGABYTES = 16;
-    private static final int MIN_HEAP_MEGABYTES = 384;
     private static final int MAX_CACHE_MEGABYTES = 1 << 20;
     private static final int MAX_TIMEOUT_SECONDS = 86_400;
 
@@ -327,11 +326,11 @@ public record NodeConfig(
      */
     public MemoryPool createMemoryPool(long heapBytes, long machineBytes) {
       String heapDescription = "the maximum heap size is " + (heapBytes >> 20) + " MiB";
-      if (heapBytes >> 20 < MIN_HEAP_MEGABYTES) {
+      if (heapBytes >> 20 < MemoryPool.MIN_HEAP_MEGABYTES) {
         throw new ConfigException(
             heapDescription
                 + ", expected at least "
-                + MIN_HEAP_MEGABYTES
+                + MemoryPool.MIN_HEAP_MEGABYTES
                 + " MiB; raise it with EPOCHSYNC_JAVA_OPTS=-Xmx1g");
       }
       Map<MemoryGrant, Long> overrides = new EnumMap<>(MemoryGrant.class);

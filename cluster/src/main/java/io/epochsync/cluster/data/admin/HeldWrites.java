@@ -441,7 +441,7 @@ public final class HeldWrites implements HeldWriteService {
     }
     String exceededLimit =
         ReleasePlan.findExceededLimit(
-            ReleasePlan.countInputBytes(image, List.of(key)), maxReviewBytes);
+            ReleasePlan.countInputBytes(image, List.of(key)), maxReviewBytes, "this node");
     if (exceededLimit != null) {
       throw new ApiException(
           ErrorCode.TOO_LARGE, "held write " + key + " cannot be reviewed: " + exceededLimit);

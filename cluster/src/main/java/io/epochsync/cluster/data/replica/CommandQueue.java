@@ -244,7 +244,12 @@ public final class CommandQueue {
   /** The command is prepared here, because a purge can overtake a command that awaits admission. */
   private CompletableFuture<CommandResult> enqueue(
       Command command, CommandDeadline deadline, long bulkWeight) {
-    Reservation reservation = new Reservation(new HeldWriteQuota(heldWriteQuota));
+    Reservation reservation =
+        new Reservation(
+            new HeldWriteQuota(heldWriteQuota),
+            command instanceof Command.Review
+                ? shortages.releaseLimits.getFollowerLimitBytes(replica.partition)
+                : Long.MAX_VALUE);
     return replica.loader.runOperation(
         bulkWeight > 0 ? EventLoop.Priority.BULK_WRITE : EventLoop.Priority.URGENT,
         prefetch ->
