@@ -1,9 +1,11 @@
 package io.epochsync.core.model;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 
-/** Operations on short immutable lists. Each keeps the order of its first argument. */
+/** Operations on immutable lists. Each keeps the order of its first argument. */
 public final class Lists {
   private Lists() {}
 
@@ -16,6 +18,7 @@ public final class Lists {
   }
 
   public static <T> List<T> subtract(List<T> first, List<T> second) {
-    return first.stream().filter(element -> !second.contains(element)).toList();
+    Set<T> excluded = new HashSet<>(second);
+    return first.stream().filter(element -> !excluded.contains(element)).toList();
   }
 }
