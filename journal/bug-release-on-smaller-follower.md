@@ -1,10 +1,16 @@
-# A large release put a follower with a smaller heap into a crash loop
+# A large release stopped a follower with a smaller heap
 
 Found by a developer (a model), during an attempt at [large groups](bug-release-above-heap-share.md). A leader with a large heap released 62 MB for a patient of three teams.
 A follower with 384 MiB ran out of heap, and again after its restart.
 
-- **Cause.** A leader applies only its own limit. Applying kept four copies: the pages of the held writes, their expanded steps, the segment and the outbox.
-- **Fix.** `StoredReleases.expandSteps` drops the patient's image, and expands one write at a time.
-- **Cost.** The next review or release of that patient loads its image again. Speed was not measured.
-- **Limit.** With the export running and 62 MB of updates to 62 MB of records, that follower still exited once, and then stayed up after its restart. That is part of the open bug.
-- **Test.** `cases/memory/release_on_smaller_follower`.
+- **Cause.** A leader applied only its own limit, although every replica applies a release in one step.
+- **First fix.** Applying kept four copies: the pages of the held writes, their expanded steps, the segment and the outbox. `StoredReleases.expandSteps` now drops the patient's image,
+  and expands one write at a time. That sufficed for writes of 1 MB. With writes of 530 KB the follower still exited, because each such array takes a whole region of G1, twice its size.
+- **Second fix.** Each node announces its limit with its disk space, and a leader takes the lowest of its partition's replicas (`ReleaseLimits`). A node that is down keeps its last limit.
+  One that the leader has not heard since its own start counts as having the smallest heap.
+- **Rejected.** Counting every silent node as the smallest, because a pause of 2 s would then refuse a valid release.
+- **Cost.** A release above the limit of the smallest replica gets 409, and its writes stay held. So does one above 25 MiB while a replica has been down since before the leader's start.
+  The next review or release of a patient loads its image again. Speed was not measured.
+- **Limit.** A node that is added, or started with a smaller heap, can still find a larger release in the log. That is part of the open bug.
+- **Test.** `cases/memory/release_on_smaller_follower`. Without the second fix, the follower of its first scenario exited. Its second scenario is the test of the first fix. The follower now misses that release
+  and applies it after a restart with the smallest heap, because a leader would otherwise refuse it.
