@@ -81,6 +81,8 @@ export interface Page {
   readonly hasMore: boolean;
   /** The size of the page in the binary stream. */
   readonly byteCount: number;
+  /** Whether the page has record data, and has arrived after the end of its node's lease. */
+  readonly isLate?: boolean;
 }
 
 /** Removals come first, so only a page that has nothing else can leave some for the next page. */

@@ -31,10 +31,13 @@ export class SlowPageError extends Error {}
 /**
  * Yields the whole pages of a binary stream that arrives in arbitrary pieces. An incomplete page at
  * the end, which the server leaves when a removal interrupts it, is discarded.
+ *
+ * @param getElapsedMillis returns the time since the request was sent
  */
 export async function* readPages(
   chunks: AsyncIterable<Uint8Array> | Iterable<Uint8Array>,
   maxPageMillis = Infinity,
+  getElapsedMillis = (): number => 0,
 ): AsyncGenerator<Page> {
   await initializeZstd();
   let events: PageEvent[] = [];
@@ -45,6 +48,7 @@ export async function* readPages(
   let pageStartMillis: number | undefined;
   for await (const chunk of chunks) {
     pageStartMillis ??= performance.now();
+    const elapsedMillis = getElapsedMillis();
     for (let position = 0; position < chunk.length;) {
       const piece = chunk.subarray(position, position + buffer.length - filledLength);
       buffer.set(piece, filledLength);
@@ -68,6 +72,8 @@ export async function* readPages(
           cursor: reader.readString() || null,
           hasMore: reader.readBoolean(),
           byteCount,
+          ...(reader.position < reader.bytes.length &&
+            elapsedMillis > reader.readVarint() && { isLate: true }),
         };
         events = [];
         byteCount = 0;

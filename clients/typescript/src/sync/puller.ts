@@ -4,6 +4,7 @@ import type { Page } from '../protocol/events.js';
 import { SlowPageError } from '../protocol/page-reader.js';
 import type { Attempt } from './attempt.js';
 import { pullRemovals } from './cursor-authentication.js';
+import { LatePage } from './late-page.js';
 import { PageWriter } from './page-writer.js';
 import { SizeLimit, SLOW_LINK_PAGE_BYTES } from './size-limit.js';
 
@@ -45,6 +46,10 @@ export class PullState {
   readonly pageSize: SizeLimit;
   /** Added to a pull's timeout, because a page has at least one change and not every `fetch` reports progress. */
   downloadMillis = 0;
+  /** It outlasts a failed or aborted pull, so that it is not downloaded twice. */
+  latePage: LatePage | undefined;
+  /** From a late page to the head, pages are pulled singly, for the same reason. */
+  needsSinglePages = false;
 
   constructor(maxPageBytes: number) {
     this.pageSize = new SizeLimit(MIN_SHRUNK_PAGE_BYTES, maxPageBytes);
@@ -66,19 +71,23 @@ export class PullState {
       this.counters = { stateCount: 0, changeCount: 0, byteCount: 0 };
       this.pageSize.grow();
       this.downloadMillis = 0;
+      this.needsSinglePages = false;
     }
     return { ...counters, isCurrent: !hasMore };
   }
 }
 
-/** Makes one request for the pages after the team's stored cursor, and applies them. */
+/**
+ * Makes one request for the pages after the team's stored cursor, and applies them. A `LatePage` ends
+ * its response, and needs a second request.
+ */
 export async function pullTeam(
   attempt: Attempt,
   { team, follow = false, maxBytes = Infinity, isProbe = false, shouldStop }: PullRequest,
   pull: PullState,
 ): Promise<PullOutcome> {
   const { database, listeners, transport, route } = attempt;
-  const writer = await database.read(
+  const newWriter = await database.read(
     ({ replica, queue, clock }) =>
       new PageWriter(
         attempt,
@@ -89,6 +98,10 @@ export async function pullTeam(
         replica.listOutdatedCopies(team),
       ),
   );
+  if (!pull.latePage?.canConfirm(newWriter.cursor)) {
+    pull.latePage = undefined;
+  }
+  const writer = pull.latePage?.writer ?? newWriter;
   const requestCursor = writer.cursor;
   // It is read after the cursor, so it covers each removal that the cursor would confirm. After a
   // gap, the store has a copy but no cursor.
@@ -101,7 +114,8 @@ export async function pullTeam(
     store: await database.read(({ device }) => device.storeId),
     isErasurePending,
     maxBytes: Math.min(maxBytes, pull.pageSize.byteCount),
-    follow,
+    follow: follow && !pull.needsSinglePages,
+    ...(pull.needsSinglePages && { isSinglePage: true }),
   };
   let hasUnconfirmedPurge = false;
   let hasReachedHead = false;
@@ -109,16 +123,35 @@ export async function pullTeam(
   const baseUrl = route.selectBaseUrl();
   const downloadMillis = isProbe ? 0 : pull.downloadMillis;
 
+  async function* pullConfirmedBatches(): AsyncGenerator<Page[]> {
+    if (pull.latePage) {
+      yield* pull.latePage.confirm(attempt, team, false);
+      return;
+    }
+    const controller = new AbortController();
+    const batches = transport.pull(baseUrl, team, request, undefined, downloadMillis, controller);
+    for await (const pages of batches) {
+      const index = pages.findIndex(({ isLate }) => isLate);
+      if (index !== 0) {
+        yield index < 0 ? pages : pages.slice(0, index);
+      }
+      if (pages[index]) {
+        const latePage = (pull.latePage = new LatePage(pages[index], writer));
+        pull.needsSinglePages = true;
+        yield* latePage.drainResponse(pages.slice(index + 1), batches, controller);
+        yield* latePage.confirm(attempt, team, true);
+      }
+    }
+  }
+
   try {
-    for await (const results of writer.storeBatches(
-      transport.pull(baseUrl, team, request, undefined, downloadMillis),
-      (cursor) =>
-        transport.pull(route.selectBaseUrl(), team, {
-          ...request,
-          cursor,
-          isErasurePending: true,
-          follow: false,
-        }),
+    for await (const results of writer.storeBatches(pullConfirmedBatches(), (cursor) =>
+      transport.pull(route.selectBaseUrl(), team, {
+        ...request,
+        cursor,
+        isErasurePending: true,
+        follow: false,
+      }),
     )) {
       for (const { page, outcome } of results) {
         if (outcome.type === 'gap') {
@@ -139,8 +172,8 @@ export async function pullTeam(
         hasUnconfirmedPurge ||= outcome.notices.some(({ reason }) => reason === 'purged');
         if (!page.hasMore) {
           route.forgetRedirect();
-          if (hasUnconfirmedPurge || !follow) {
-            return hasUnconfirmedPurge ? 'incomplete' : 'current';
+          if (hasUnconfirmedPurge || !request.follow) {
+            return hasUnconfirmedPurge || follow ? 'incomplete' : 'current';
           }
           if (
             (isErasurePending && !(await database.isErasurePending())) ||
@@ -157,7 +190,7 @@ export async function pullTeam(
         return 'backlog';
       }
     }
-    if (writer.cursor === requestCursor) {
+    if (writer.cursor === requestCursor && !pull.latePage) {
       throw new NetworkError(`pull of team ${team} ended without progress`, {
         isResponseTruncated: true,
       });
@@ -203,6 +236,10 @@ export async function pullTeam(
       pull.pageSize.recordFailure(error, request.maxBytes);
     }
     throw error;
+  } finally {
+    if (!pull.latePage?.canConfirm(writer.cursor)) {
+      pull.latePage = undefined;
+    }
   }
 }
 

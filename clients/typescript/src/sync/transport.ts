@@ -35,6 +35,7 @@ interface PullBody extends Partial<Identity> {
   readonly follow: boolean;
   readonly store?: string | undefined;
   readonly isErasurePending?: boolean;
+  readonly isSinglePage?: boolean;
 }
 
 interface ApiRequest {
@@ -50,6 +51,8 @@ interface ApiRequest {
   readonly uploadMillis?: number;
   /** Whether the response's body is silent until something changes. */
   readonly follow?: boolean;
+  /** Is called just before `fetch`. */
+  readonly onSend?: () => void;
 }
 
 /** Makes single attempts at the tablet API's requests, until `signal` aborts. */
@@ -160,6 +163,7 @@ export class Transport {
    * `SlowPageError` if the link is too slow for `request.maxBytes`.
    *
    * @param downloadMillis is added to the timeout for the response's headers
+   * @param controller aborts this request, also while a read is pending
    */
   async *pull(
     baseUrl: string,
@@ -167,9 +171,10 @@ export class Transport {
     request: PullBody,
     token?: string | null,
     downloadMillis = 0,
+    controller = new AbortController(),
   ): AsyncGenerator<Page[]> {
     const path = `teams/${encodeURIComponent(team)}/pull`;
-    const controller = new AbortController();
+    let getElapsedMillis = (): number => 0;
     const chunks = this.send(
       {
         baseUrl,
@@ -183,6 +188,9 @@ export class Transport {
         token,
         uploadMillis: downloadMillis,
         follow: request.follow,
+        onSend: () => {
+          getElapsedMillis = startStopwatch();
+        },
       },
       controller,
     );
@@ -191,6 +199,7 @@ export class Transport {
         readPages(
           chunks,
           request.maxBytes > SLOW_LINK_PAGE_BYTES ? this.getTimeoutMillis() / 2 : Infinity,
+          () => getElapsedMillis(),
         ),
         MAX_PAGES_PER_BATCH * request.maxBytes,
       )) {
@@ -264,6 +273,7 @@ export class Transport {
       history,
       uploadMillis = 0,
       follow,
+      onSend,
     }: ApiRequest,
     controller = new AbortController(),
   ): AsyncGenerator<Uint8Array> {
@@ -326,6 +336,7 @@ export class Transport {
         ...(history !== undefined && { [HISTORY_HEADER]: history }),
         ...(body && { 'Content-Type': typeof body === 'string' ? JSON_MEDIA_TYPE : mediaType }),
       };
+      onSend?.();
       const response = await awaitNetwork(
         () =>
           config.fetch(url, {
@@ -363,6 +374,12 @@ export class Transport {
       controller.abort();
     }
   }
+}
+
+/** Returns a function for the time since this call, on both clocks: the monotonic one stops during sleep. */
+function startStopwatch(): () => number {
+  const [startMillis, startWallMillis] = [performance.now(), Date.now()];
+  return () => Math.max(performance.now() - startMillis, Date.now() - startWallMillis);
 }
 
 /** `fetch` would report an invalid header as a failure of the network. */

@@ -45,7 +45,7 @@ export function encodePage({ cursor = '', hasMore = false, removedPatients = [],
   );
 }
 
-function encodeFrame(type, payload) {
+export function encodeFrame(type, payload) {
   const header = new DataView(new ArrayBuffer(14));
   header.setUint8(0, type);
   header.setUint32(9, payload.size + 1);

@@ -98,6 +98,11 @@ abstract class RequestLoop {
     throw new IllegalStateException("received a page, but the request did not accept pages");
   }
 
+  /** Handles a page with record data that has arrived after the end of its node's lease. */
+  void handleLatePage(Page page) {
+    handlePage(page);
+  }
+
   /** Handles a response with another status. The default is to retry. */
   void handleRefusal(String baseUrl, Problem problem) {
     retryLater(baseUrl, problem, !problem.isTransient());
@@ -246,6 +251,21 @@ abstract class RequestLoop {
             });
   }
 
+  /** Replaces the open request with the next one, unless it ends within {@code delayMillis}. */
+  final void replaceRequestAfter(long delayMillis) {
+    if (timer != null) {
+      timer.cancel();
+    }
+    timer =
+        context.startTimer(
+            delayMillis,
+            () -> {
+              cancel();
+              poll();
+              observer.advance();
+            });
+  }
+
   /** Ends a delay that a {@code Retry-After} has made longer than any backoff. */
   final void endLongPause() {
     long maxEndMillis = context.getMonotonicMillis() + context.config.backoff().maxDelayMillis();
@@ -282,6 +302,11 @@ abstract class RequestLoop {
     private @Nullable Long dateMillis;
     private volatile long lastActivityMillis = context.getMonotonicMillis();
 
+    /** When the request was sent, on both clocks, because the monotonic one stops during sleep. */
+    private volatile long sentMillis = context.getMonotonicMillis();
+
+    private volatile long sentWallMillis = context.runtime.scheduler().getWallClockMillis();
+
     Exchange(String baseUrl, boolean acceptsPages, int bufferedBytes) {
       this.baseUrl = baseUrl;
       this.acceptsPages = acceptsPages;
@@ -291,6 +316,9 @@ abstract class RequestLoop {
 
     @Override
     public void onUploadProgress() {
+      // The time to connect does not make a page late.
+      sentMillis = context.getMonotonicMillis();
+      sentWallMillis = context.runtime.scheduler().getWallClockMillis();
       recordActivity();
     }
 
@@ -406,11 +434,16 @@ abstract class RequestLoop {
       if (pageStartMillis == null) {
         pageStartMillis = nowMillis;
       }
+      long elapsedMillis =
+          Math.max(
+              nowMillis - sentMillis,
+              context.runtime.scheduler().getWallClockMillis() - sentWallMillis);
       pageReader.readMergedPages(
           data,
           page -> {
             pageStartMillis = null;
-            runIfOpen(() -> handlePage(page));
+            boolean isLate = elapsedMillis > pageReader.getLeaseEndMillis();
+            runIfOpen(isLate ? () -> handleLatePage(page) : () -> handlePage(page));
           });
       double fraction = Math.max(MIN_RATE_SAMPLE_FRACTION, pageReader.getReceivedFraction());
       if (pageStartMillis != null

@@ -12,6 +12,7 @@ import io.epochsync.protocol.PullRequest;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +27,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>If the storage fails, it reads on to the end of the removals, in further requests if
  * necessary, and only hides their data.
+ *
+ * <p>A {@link LatePage} ends its response, and the next request is for the removals after it.
  */
 final class TeamPuller extends RequestLoop {
   /** The server sends a page at least every 15 s on a followed stream. */
@@ -63,6 +66,11 @@ final class TeamPuller extends RequestLoop {
 
   /** Whether the open stream has sent a page after the first one that reached the head. */
   private boolean hasFollowedHead;
+
+  private @Nullable LatePage latePage;
+
+  /** From a late page to the head, pages are pulled singly, so that none is downloaded twice. */
+  private boolean needsSinglePages;
 
   private boolean isFollowStream;
   private boolean hasReceivedPage;
@@ -142,6 +150,9 @@ final class TeamPuller extends RequestLoop {
       return;
     }
     isWaitingForPoll = false;
+    if (tryConfirmLatePage()) {
+      return;
+    }
     // A new generation finds out whether the storage works again.
     if (unsavedCursor == null || requestGeneration != context.generation) {
       unsavedCursor = null;
@@ -164,7 +175,7 @@ final class TeamPuller extends RequestLoop {
     if (!isTokenless) {
       tokenProblem = null;
     }
-    isFollowStream = isStreamPermitted && !isTokenless;
+    isFollowStream = isStreamPermitted && !isTokenless && !needsSinglePages;
     hasReceivedPage = false;
     isAtHead = false;
     hasBacklog = false;
@@ -181,7 +192,7 @@ final class TeamPuller extends RequestLoop {
             isFollowStream,
             storeId,
             isErasurePending,
-            /* isSinglePage= */ false),
+            needsSinglePages),
         tokenlessOwner);
   }
 
@@ -215,7 +226,27 @@ final class TeamPuller extends RequestLoop {
   }
 
   @Override
+  void handleLatePage(Page page) {
+    if (latePage != null || storageFailure != null || findOwnerWithDevice() == null) {
+      handlePage(page);
+      return;
+    }
+    latePage = new LatePage(page, requestGeneration);
+    needsSinglePages = true;
+    hasReceivedPage = true;
+    isAtHead = false;
+    hasBacklog = false;
+    replaceRequestAfter(LatePage.DRAIN_MILLIS);
+    storeOnlyRemovals(page);
+  }
+
+  @Override
   void handlePage(Page receivedPage) {
+    if (latePage != null) {
+      latePage.recordRemovals(receivedPage);
+      storeOnlyRemovals(receivedPage);
+      return;
+    }
     // Removals without a token do not make the team current.
     Page page =
         isTokenless && receivedPage.cursor() != null
@@ -239,6 +270,47 @@ final class TeamPuller extends RequestLoop {
     }
   }
 
+  /** Requests the removals after the late page, or else discards it and returns false. */
+  private boolean tryConfirmLatePage() {
+    Identity owner = findOwnerWithDevice();
+    if (latePage == null
+        || owner == null
+        || !Objects.equals(answeredCursor, context.store.getCursor(team))
+        || !latePage.tryStartRequest()) {
+      latePage = null;
+      return false;
+    }
+    isFollowStream = false;
+    String cursor = latePage.getPage(context.generation).cursor();
+    sendPull(new PullRequest(team, cursor, false, LatePage.REMOVAL_PAGE_BYTES, 0, false), owner);
+    return true;
+  }
+
+  /** Stores {@code confirmedPage} unless a removal affects it, and finishes its request. */
+  private void finishLatePage(String baseUrl, LatePage confirmedPage) {
+    latePage = null;
+    if (!confirmedPage.isInvalid()) {
+      handlePage(confirmedPage.getPage(requestGeneration));
+      handleSuccess(baseUrl, new byte[0]);
+    }
+  }
+
+  /** Keeps the stored cursor, so a later page repeats the removals of {@code page}. */
+  private void storeOnlyRemovals(Page page) {
+    List<Event> removals =
+        page.events().stream().filter(TeamPuller::isRemoval).collect(Collectors.toList());
+    try {
+      if (page.cursor() == null) {
+        storePage(page);
+      } else if (answeredCursor != null && !removals.isEmpty()) {
+        storePage(new Page(removals, answeredCursor, true));
+      }
+    } catch (StorageException e) {
+      latePage = null;
+      throw e;
+    }
+  }
+
   /** Returns whether a stream that confirmed nothing is old enough to try the erasure again. */
   private boolean isConfirmationDue() {
     return isErasurePending
@@ -251,10 +323,12 @@ final class TeamPuller extends RequestLoop {
 
   /** Returns the owner that a pull without a token names, or null if no such pull is possible. */
   private @Nullable Identity findTokenlessOwner() {
+    return context.store.getCursor(team) != null ? findOwnerWithDevice() : null;
+  }
+
+  private @Nullable Identity findOwnerWithDevice() {
     Identity owner = context.ownership.getOwner();
-    return owner != null && owner.device() != null && context.store.getCursor(team) != null
-        ? owner
-        : null;
+    return owner != null && owner.device() != null ? owner : null;
   }
 
   private void storePage(Page page) {
@@ -276,7 +350,12 @@ final class TeamPuller extends RequestLoop {
 
   @Override
   void handleSuccess(String baseUrl, byte[] body) {
-    if (hasUnsavedPage && !Objects.equals(unsavedCursor, answeredCursor)) {
+    if (latePage != null && latePage.hasReceivedRemovals) {
+      finishLatePage(baseUrl, latePage);
+    } else if (latePage != null) {
+      // The request for its removals does not wait for another connection.
+      poll();
+    } else if (hasUnsavedPage && !Objects.equals(unsavedCursor, answeredCursor)) {
       // The next request gets the further removals.
       needsTokenlessPull = isTokenless;
     } else if (storageFailure != null) {
@@ -298,7 +377,12 @@ final class TeamPuller extends RequestLoop {
 
   @Override
   void handleRefusal(String baseUrl, Problem problem) {
-    if (answeredCursor == null && problem.hasCode(ErrorCode.FORBIDDEN)) {
+    if (latePage != null && (problem.status() == 401 || problem.status() == 403)) {
+      // There is no removal, or a proxy lets no pull without a token through.
+      finishLatePage(baseUrl, latePage);
+    } else if (latePage != null) {
+      super.handleRefusal(baseUrl, problem);
+    } else if (answeredCursor == null && problem.hasCode(ErrorCode.FORBIDDEN)) {
       handleDenial();
     } else if (problem.hasCode(ErrorCode.UNAUTHENTICATED)
         || (!isTokenless && !problem.isTransient())) {
@@ -336,6 +420,7 @@ final class TeamPuller extends RequestLoop {
     hasBacklog = page.hasMore() && PageProcessor.completesRemovals(page);
     hasFollowedHead |= isAtHead;
     isAtHead = !page.hasMore();
+    needsSinglePages &= page.hasMore();
     long totalEventCount = eventCount + page.events().size();
     eventCount = isAtHead ? 0 : totalEventCount;
     context.notifyListeners(
@@ -372,6 +457,10 @@ final class TeamPuller extends RequestLoop {
       pause(pollIntervalMillis);
       isWaitingForPoll = true;
     }
+  }
+
+  private static boolean isRemoval(Event event) {
+    return event instanceof Event.RemovePatient || event instanceof Event.RemoveRecord;
   }
 
   private static boolean isPurge(Event event) {

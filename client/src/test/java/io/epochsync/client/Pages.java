@@ -34,13 +34,18 @@ final class Pages {
 
   /** Encodes {@code page}, with one block for each sequence of changes whose offsets ascend. */
   static byte[] encode(Page page) {
-    return encode(page, ChangeBlock::encode);
+    return encode(page, FrameCodec.NO_LEASE_END);
+  }
+
+  static byte[] encode(Page page, long leaseEndMillis) {
+    return encode(page, leaseEndMillis, ChangeBlock::encode);
   }
 
   /** Encodes {@code page} with uncompressed changes, whose offsets must be consecutive. */
   static byte[] encodeUncompressed(Page page) {
     return encode(
         page,
+        FrameCodec.NO_LEASE_END,
         changes -> {
           ByteWriter rows = new ByteWriter();
           changes.forEach(change -> ChangeRows.writeChange(change, rows));
@@ -49,7 +54,8 @@ final class Pages {
         });
   }
 
-  private static byte[] encode(Page page, Function<List<Event.Change>, byte[]> encoder) {
+  private static byte[] encode(
+      Page page, long leaseEndMillis, Function<List<Event.Change>, byte[]> encoder) {
     ByteWriter output = new ByteWriter();
     List<Event.Change> block = new ArrayList<>();
     for (Event event : page.events()) {
@@ -68,7 +74,7 @@ final class Pages {
       }
     }
     flushBlock(block, encoder, output);
-    writeFrame(FrameCodec.encodePageEnd(page.cursor(), page.hasMore()), output);
+    writeFrame(FrameCodec.encodePageEnd(page.cursor(), page.hasMore(), leaseEndMillis), output);
     return output.toByteArray();
   }
 

@@ -7,6 +7,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Converts between events and the frames of the binary stream. */
 public final class FrameCodec {
+  /** The lease end of a page that names none, because it has no record data or is of 0.3.0. */
+  public static final long NO_LEASE_END = Long.MAX_VALUE;
+
   private static final int FORMAT_VERSION = 1;
   private static final int REMOVE_TEAM = 0;
   private static final int REMOVE_PATIENT = 1;
@@ -42,10 +45,28 @@ public final class FrameCodec {
   }
 
   public static Frame encodePageEnd(@Nullable String cursor, boolean hasMore) {
-    return new Frame(
-        Frame.Type.PAGE_END,
-        0,
-        createWriter().writeOptionalString(cursor).writeBoolean(hasMore).toByteArray());
+    return encodePageEnd(cursor, hasMore, NO_LEASE_END);
+  }
+
+  /**
+   * Encodes the end of a page.
+   *
+   * @param leaseEndMillis the time from the request's arrival to the end of the serving lease
+   */
+  public static Frame encodePageEnd(@Nullable String cursor, boolean hasMore, long leaseEndMillis) {
+    ByteWriter writer = createWriter().writeOptionalString(cursor).writeBoolean(hasMore);
+    if (leaseEndMillis != NO_LEASE_END) {
+      writer.writeVarint(leaseEndMillis);
+    }
+    return new Frame(Frame.Type.PAGE_END, 0, writer.toByteArray());
+  }
+
+  /** Returns the lease end in the {@code PAGE_END} frame, or {@link #NO_LEASE_END}. */
+  public static long decodeLeaseEndMillis(Frame frame) {
+    ByteReader reader = createReader(frame);
+    reader.skip(reader.readCount());
+    reader.readBoolean();
+    return reader.hasRemaining() ? reader.readVarint() : NO_LEASE_END;
   }
 
   /** Decodes the frames of one page, the last of which must be its only {@code PAGE_END}. */

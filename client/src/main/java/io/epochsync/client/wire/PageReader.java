@@ -21,6 +21,8 @@ public final class PageReader {
   private final FrameReader frameReader = new FrameReader();
   private List<Event> events = new ArrayList<>();
   private int pageByteCount;
+  private long pageLeaseEndMillis = FrameCodec.NO_LEASE_END;
+  private long runLeaseEndMillis = FrameCodec.NO_LEASE_END;
 
   /**
    * Consumes {@code input} and passes the pages that it completes to {@code consumer}. Consecutive
@@ -37,6 +39,8 @@ public final class PageReader {
         if (!hasOnlyData) {
           flushRun(run, consumer);
         }
+        runLeaseEndMillis =
+            run.isEmpty() ? pageLeaseEndMillis : Math.min(runLeaseEndMillis, pageLeaseEndMillis);
         run.add(page);
         if (!hasOnlyData || !page.hasMore()) {
           flushRun(run, consumer);
@@ -46,6 +50,14 @@ public final class PageReader {
       // The pages before a malformed one are valid.
       flushRun(run, consumer);
     }
+  }
+
+  /**
+   * Returns the earliest lease end of the pages that {@link #readMergedPages} is passing to its
+   * consumer, counted from the request.
+   */
+  public long getLeaseEndMillis() {
+    return runLeaseEndMillis;
   }
 
   /** Returns the received fraction of the incomplete page's frames that have begun. */
@@ -73,6 +85,7 @@ public final class PageReader {
         frame = frameReader.readFrame(input)) {
       if (frame.type() == Frame.Type.PAGE_END) {
         Page page = FrameCodec.decodePageEnd(frame, events);
+        pageLeaseEndMillis = FrameCodec.decodeLeaseEndMillis(frame);
         events = new ArrayList<>();
         pageByteCount = 0;
         return page;

@@ -76,6 +76,9 @@ public final class RequestEncoder {
     if (request.waitSeconds() > 0) {
       output.writeRaw(toBytes(",\"waitSeconds\":" + request.waitSeconds()));
     }
+    if (request.isSinglePage()) {
+      output.writeRaw(toBytes(",\"isSinglePage\":true"));
+    }
     if (request.follow()) {
       output.writeRaw(toBytes(",\"follow\":true"));
     }

@@ -163,7 +163,7 @@ public final class SendGate {
     return Futures.callAll(draining.values(), future -> future);
   }
 
-  private long getRemainingLeaseMillis() {
+  public long getRemainingLeaseMillis() {
     return leases.getLease().getRemainingMillis(loop);
   }
 

@@ -1,5 +1,6 @@
 package io.epochsync.cluster.data.sync;
 
+import static io.epochsync.protocol.FrameCodec.NO_LEASE_END;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -77,6 +78,7 @@ final class PullSession implements GatedTransmission.Sender {
 
   private final StartPosition requestPosition;
 
+  private final long startMillis;
   private final boolean isFollowing;
   private final Runnable waiter = this::advance;
   private StartPosition position;
@@ -148,9 +150,10 @@ final class PullSession implements GatedTransmission.Sender {
         new PullPlanner(loop, hashes, pageMemory, changePages, resyncPages, state, pull, reader);
     keepalive = new StreamKeepalive(loop, pull, this::createKeepalivePage);
     long waitMillis = pull.request().waitSeconds() * 1000L;
-    lastRecordedMillis = loop.getMonotonicMillis();
+    startMillis = loop.getMonotonicMillis();
+    lastRecordedMillis = startMillis;
     quietUntilMillis =
-        lastRecordedMillis + (isFollowing ? Math.min(waitMillis, HEARTBEAT_MILLIS) : waitMillis);
+        startMillis + (isFollowing ? Math.min(waitMillis, HEARTBEAT_MILLIS) : waitMillis);
   }
 
   /** Records the pull and sends its first page, once the replica is current. */
@@ -339,26 +342,36 @@ final class PullSession implements GatedTransmission.Sender {
       Cursor cursor = ((StartPosition.At) position).cursor();
       // With the current history's ID, a lost cursor of the request would prove another restore.
       return position.equals(requestPosition)
-          ? appendPageEnd(List.of(), cursor, true)
-          : endPage(List.of(), cursor, true);
+          ? appendPageEnd(List.of(), cursor, true, NO_LEASE_END)
+          : endPage(List.of(), cursor, true, NO_LEASE_END);
     }
     position = new StartPosition.At(removals.cursor());
     PageBuilder.BuiltPage page = new PageBuilder(builds, replica, removals).buildFromCache();
-    return endPage(requireNonNull(page).frames(), removals.cursor(), true);
+    return endPage(requireNonNull(page).frames(), removals.cursor(), true, NO_LEASE_END);
   }
 
-  private List<PageFrame> endPage(List<PageFrame> frames, Cursor cursor, boolean hasMore) {
+  private List<PageFrame> endPage(
+      List<PageFrame> frames, Cursor cursor, boolean hasMore, long leaseEndMillis) {
     return appendPageEnd(
         frames,
         cursor.withIssuer(history.getId(), history.findPreviousId(), authenticatedDevice),
-        hasMore);
+        hasMore,
+        leaseEndMillis);
   }
 
-  private List<PageFrame> appendPageEnd(List<PageFrame> frames, Cursor cursor, boolean hasMore) {
+  private List<PageFrame> appendPageEnd(
+      List<PageFrame> frames, Cursor cursor, boolean hasMore, long leaseEndMillis) {
     return Lists.append(
         frames,
         PageFrame.of(
-            FrameCodec.encodePageEnd(cursors.encode(cursor, teamName, reader.user()), hasMore)));
+            FrameCodec.encodePageEnd(
+                cursors.encode(cursor, teamName, reader.user()), hasMore, leaseEndMillis)));
+  }
+
+  /** No revoke is acknowledged before this time unless this node has cleared its gate. */
+  private long getLeaseEndMillis() {
+    return Math.max(
+        0, loop.getMonotonicMillis() - startMillis + replica.gate.getRemainingLeaseMillis());
   }
 
   private void enqueueBuild(Team team, PagePlan plan, PageBuilder builder) {
@@ -472,7 +485,8 @@ final class PullSession implements GatedTransmission.Sender {
             || pull.request().isSinglePage()
             || hasExpired
             || !(plan.hasMore() || isFollowing);
-    List<PageFrame> frames = endPage(page.frames(), page.cursor(), plan.hasMore());
+    long leaseEndMillis = plan.scope().hasRecordData() ? getLeaseEndMillis() : NO_LEASE_END;
+    List<PageFrame> frames = endPage(page.frames(), page.cursor(), plan.hasMore(), leaseEndMillis);
     GatedResponse response = new GatedResponse.Frames(frames, isLast, plan.isResync());
     sentPage = new SentPage(page.cursor(), plan.hasMore(), isLast);
     replica.addLoad(frames.size());
