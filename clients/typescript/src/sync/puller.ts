@@ -212,7 +212,7 @@ export async function pullTeam(
     ) {
       await writer.storeBatches([[NOT_A_MEMBER_PAGE]]).next();
       pull.isRegistered = isErasurePending;
-      return isErasurePending ? getRemovalOutcome(attempt) : 'removed';
+      return isErasurePending ? await getRemovalOutcome(attempt) : 'removed';
     }
     if (canDependOnToken(error) && requestCursor !== null) {
       transport.isTokenRefused = true;
