@@ -31,7 +31,7 @@ disconnects first, on every path: its own resets, the end of the input, a failed
 | --- | --- |
 | `SIGSTOP` of the node or its process group, a collection, a blocked I/O thread | Fixed, on a link of any round trip. |
 | A pause between the lease check and the system call | Fixed. |
-| The watchdog is frozen too, as by `docker pause` or a suspended machine | Open: `frozen_container_completes_page`. |
+| The watchdog is frozen too, as by `docker pause` or a suspended machine | Fixed [in both client libraries](#late-pages-in-the-clients). Open for other clients: `frozen_container_completes_page`. |
 | A packet in the network, or a proxy that has acknowledged the page | No sender can prevent it. |
 | The leader's clock is over 15% faster | No protocol with a bounded wait can prevent it. |
 
@@ -59,12 +59,27 @@ through a pipe with `F_SETOWN`, `F_SETSIG` and `O_ASYNC`. The timer therefore fi
 The wrong guess was that a kill is immediate: the kernel frees the memory before it closes the sockets. To close the first gap, each page would wait for a scan of the watchdog,
 and the image would need an init process. The last gap would stay on hosts without huge pages. Every stall of a whole host through a lease's end would then kill its serving nodes at once.
 
-## Not built
+## Late pages in the clients
 
-Clients could refuse what the server cannot stop. Each page would carry the end of its lease, counted from the request, and a client would
-apply a later page only after another pull has shown no removal. That would cover frozen containers, suspended machines and clock rates for the two
-libraries, and limit a proxy's delay to one lease. It would not change what arrives, nor help other clients. Its cost is a further request for
-each page that is read over a second after its build, which is usual on a slow link, with a slow store and in a storm.
+The clients refuse what the server cannot stop. A binary page with record data carries the end of its lease, counted from the arrival of the request. That also dates a page of a followed
+stream, and does not count the time in the server's queues. The clients of all releases ignore those bytes. A client counts from before the request left, on both of its clocks, so it errs towards "late". It stores a late page only after a pull
+with that page's cursor and no token has shown no removal of its data. That pull starts after the page has arrived, so it reports every removal that was acknowledged before the arrival.
+
+| Risk | Decision |
+| --- | --- |
+| The confirmation is slow too | It has no data, and needs no lease: its ReadIndex follows the page's arrival. |
+| Constant removals starve a slow link | Only a removal of the page's patients or team discards it, or a list of over 256, which can be incomplete. |
+| A sync ends between the page and its confirmation | The page stays in memory for the next sync, which then pulls once more. It does not outlive the process. |
+| A stream that is ended wastes what is in flight | Pages are pulled singly from the first late one to the head. |
+| A tablet wakes offline, with a change and then a removal in its socket buffer | The response is read for 200 ms more, and its removals are stored without their cursor. A listener can get such a notice twice. |
+| The confirmation always fails | After four requests the page is pulled again, which also brings the removals. |
+| A gateway refuses pulls without a token with 401 or 403, or the owner has no device ID | The page is stored unconfirmed, as before. Otherwise a slow link would never get one. |
+
+This does not change what arrives, nor help other clients. The server has no such means: whatever completes a page, be it a last byte or a key that decrypts it, is itself in a send queue when
+the container freezes. A deadline in the kernel needs an eBPF filter, and so privileges. A leader's clock that is too fast still ends a lease early.
+
+A punctual page costs about 2 bytes and no request. A late page costs two round trips, and the first one of a response also a new connection. That is usual on a slow link and with a slow store. The
+TypeScript client cannot see when its request leaves, so the time to connect counts too.
 
 ## Cost
 
@@ -75,3 +90,6 @@ The effect on a full storm was not measured. While a killed watchdog restarts, r
 
 `cases/answers/frozen_node_completes_page` and `LeaseWatchdogTest`. Check I10 of the simulation no longer exempts the send queue of a paused
 node; its sockets model the watchdog.
+
+In `cases/answers/clients_refuse_page_of_frozen_node`, the kernel of a frozen node and watchdog retransmits a page to both real clients after the revoke. Both showed it before the fix, and neither does with it.
+`LatePageTest` and `late-pages.test.js` have the rules above. The simulation's tablets have no owner, so they confirm nothing.
