@@ -31,19 +31,30 @@ After those 3 s the leader served, and acknowledged the revoke of a lost grant a
 The first record had a map entry for each pair of partitions. An independent tester (a model) exhausted a heap of 700 MiB with 4,096 partitions on one node. It is now a bit set, with
 only the sequences above 0 (`UncheckedPeersTest`). A start still logs each compared pair, which was 58 MB for 2,048 partitions on one node.
 
+## Old copies
+
+A partition with old copies on a majority of its disks still served after 3 s, unless half of all nodes were copies. A team that had lost a revoke then served that user.
+A replica on a node that has started on copied files now says so in its answers to the restart guard until it has caught up, and counts like an empty one.
+One run on five real processes served the revoked user before that change, and answered 503 after it.
+
+Closing the cluster for such a partition was rejected: with one replica, every move of a node would close it. So was counting in `CopyCheck`, which runs only on the copies,
+while the remaining replica can become the leader.
+
 ## What remains
 
-A partition with old copies on a majority of its disks still serves what it has. A team that has lost a revoke then serves that user, and a directory that has lost a patient creates it again.
+With snapshots of block devices on a majority of its disks, a partition still serves what it has. A team that has lost a revoke then serves that user, and a directory that has lost a patient creates it again.
 Its disks and its messages equal those after an ordinary restart during which one other partition is down. That restart must serve, or one unavailable partition would stop all
-others after each power loss. So the rollback is served too, until the peer answers. No test shows the hidden numbers: a simulated attempt closed the cluster without the record too. Copied files would differ by their marker, but count only on a majority of all nodes; counting them for each partition was not tried.
-`LostHistoryTest.rollbackIsNotYetDetectedWhileThePeerIsUnreachable` expects the failure.
+others after each power loss. So the rollback is served too, until the peer answers. Recording each revoke on further nodes would only add to the nodes that must be unreachable, and was not built.
+No test shows the hidden numbers: a simulated attempt closed the cluster without the record too.
+`LostHistoryTest.blockSnapshotIsNotYetDetectedWhileThePeerIsUnreachable` expects the failure.
 
 ## Tests
 
-`LostHistoryTest.lossOfAMajorityClosesTheClusterOnlyIfPartitionsDisagree`, three tests there with an unreachable peer, and `cases/recovery/majority_loss_breaks_revokes`, which now also requires the closure and the restore
+`LostHistoryTest.lossOfAMajorityClosesTheClusterOnlyIfPartitionsDisagree`, five tests there with an unreachable peer (for copies, `teamOnCopiedFilesServesNoRevokedUserWhileThePeerIsUnreachable` and `partitionWaitsForUnreachablePeersOnlyIfMostOfItsDisksAreCopiedOrEmpty`), and `cases/recovery/majority_loss_breaks_revokes`, which now also requires the closure and the restore
 
 ## Cost
 
 Each election makes one call to every other partition, and a term's first message to a partition waits for it. A restart while another partition is down takes up to 3 s longer.
+A partition with a majority on copied files waits for every other one, also after a harmless move and after a declared restore.
 The recovery from such a loss is a restore. While a partition has been down since their directory's restart, revokes of devices take effect but get 503.
 Format: one record type of the controller, two commands and a table. A full start makes a call for each pair of partitions: one node with 1,024 partitions used about 13 CPU-seconds in the 25 s after it was ready, in one run on a loaded machine.

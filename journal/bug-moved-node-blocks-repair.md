@@ -1,4 +1,4 @@
-# With 4 nodes, one copied data directory and one failed node block the repair (open)
+# With 4 nodes, one copied data directory and one failed node block the repair
 
 **Found by** an independent tester (a model). Promises O7 and D4. No data was lost.
 
@@ -6,14 +6,22 @@
 If node 1 stayed down, node 0 stayed unready, and every partition ran on 2 of 3 replicas until a fifth node was added and node 1 was removed.
 If node 1 returned with an empty disk, the cluster closed as after a restore. With a plain restart of node 0, neither happened.
 
-**Cause.** Since 6c8e56f3, `CopyCheck.isMove` needs current files on more than half of the nodes that have voters. The dead node counts until its replicas have moved,
-and their only destination is node 0, which starts no replica before the decision. With the empty disk, `isRestore(2, 4)` is true.
+**Cause.** Since 6c8e56f3, `CopyCheck.isMove` needed current files on more than half of the nodes that have voters. The dead node counted until its replicas had moved,
+and their only destination was node 0, which started no replica before the decision. With the empty disk, two of four nodes without current files closed the cluster.
 
-**What was tried.** The first variant was reproduced, and three fixes were assessed by reading. None was implemented, for lack of time to test it.
+**Fix.** A majority of a group's voters on current files includes a voter of each commit, so that group has lost nothing.
 
-- Accepting exactly half undoes 6c8e56f3, without which a restore of half of the nodes is not detected. That is worse than this outage.
+- If every partition and the controller have such a majority, the copy counts as moved, whatever the number of other nodes. The renewal of markers waits by the same rule.
+- Otherwise the undecided copy starts the replicas of those partitions that have one, and takes over the dead node's. That covers four nodes without zones.
+
+Without zones, some partitions have both nodes. They wait for the dead node or its `declare-lost`, as after a plain restart, and the copy serves no client until then.
+If that node returns empty, the cluster still closes: its disks equal those of a restore in place during which the other two nodes had been down since the copy.
+
+**Rejected.**
+
+- Accepting exactly half undoes 6c8e56f3, without which a restore of half of the nodes is not detected.
 - Not counting dead nodes lets a restored node take a restore for a move while other restored nodes are down.
-- Deciding for each partition, by a majority of its voters on current files, would end both variants, and is the likely fix. It changes the detection of restores,
-  and needs the simulation's runs with outdated placements.
 
-**Test.** `moved_node_blocks_repair`, expected to fail. It covers the first variant.
+**Tests.** Both scenarios of `moved_node_blocks_repair`, and `CopiedFilesTest.undecidedCopyRepairsThePartitionsWithAMajorityOfCurrentVoters`. Each failed before the fix.
+
+**Cost.** With zones of unequal sizes, a revoke can wait for more nodes to renew their markers, still for at most 1 s.

@@ -10,7 +10,7 @@ the list of 0.3.0's promises, and the text in quotation marks is from that list 
 - **J3, a removal after an undeclared restore erases replay copies.** Fixed: [bug-move-erases-replay-copy.md](bug-move-erases-replay-copy.md), with the fixture `removal-after-undeclared-restore`. A revoked device still lost such a write, which [bug-revoked-device-loses-replay.md](bug-revoked-device-loses-replay.md) fixes, with the fixture `revoked-device-replays-lost-write` and the case `revoked-device-loses-replay`.
 - **J4, a resync without a token erases replay copies.** Fixed: [bug-tokenless-resync-erases-replay-copy.md](bug-tokenless-resync-erases-replay-copy.md), with the fixture `resync-without-states` and the case `tokenless-resync-erases-replay-copy`. Without a token, such a write still expires after 72 hours.
 - **J5, a restore loses writes that are neither archived nor on a tablet.** Impossible: a write that is in no archive, on no remaining disk and on no tablet exists nowhere. It is also outside B2, which covers "the crash of any minority of nodes", and R7 states it. A write whose release or discard was lost returns as held, because the restored state cannot tell that from an undecided one.
-- **J6, loss of a majority of a partition's disks.** Outside the promises for the lost writes: D2 covers "the loss, corruption or rollback of a minority of each partition's disks". The silent continuation is Fixed in part ([bug-majority-loss-breaks-revokes.md](bug-majority-loss-breaks-revokes.md), `LostHistoryTest`): another partition, a cursor or a backup that has seen a lost entry closes the cluster. While that other partition is unreachable, a partition with a majority of empty disks does not serve, and no revoke of a membership or device is acknowledged without effect. Open for old disks, which equal those of an ordinary restart (expected failure `LostHistoryTest.rollbackIsNotYetDetectedWhileThePeerIsUnreachable`). A loss that nobody else has seen cannot be detected, because the remaining disks equal those of a history without those writes.
+- **J6, loss of a majority of a partition's disks.** Outside the promises for the lost writes: D2 covers "the loss, corruption or rollback of a minority of each partition's disks". The silent continuation is Fixed in part ([bug-majority-loss-breaks-revokes.md](bug-majority-loss-breaks-revokes.md), `LostHistoryTest`): another partition, a cursor or a backup that has seen a lost entry closes the cluster. While that other partition is unreachable, a partition with a majority of empty or copied disks does not serve, and no revoke of a membership or device is acknowledged without effect. Open for snapshots of block devices, which equal the disks of an ordinary restart (expected failure `LostHistoryTest.blockSnapshotIsNotYetDetectedWhileThePeerIsUnreachable`). A loss that nobody else has seen cannot be detected, because the remaining disks equal those of a history without those writes.
 - **J7, a browser evicts its store.** Impossible: an eviction deletes all storage of the origin, and only the browser can grant `persist()`, which the store requests. A closed page has no other place for a write, which is not yet acknowledged (B1). An open client stores its writes again: [bug-deleted-database-loses-queue.md](bug-deleted-database-loses-queue.md).
 - **J8, the controller loses changes.** Outside the promises: D2 covers only a minority of a group's disks, and this needs the rollback of a majority of the controller's. Nodes exit instead of answering wrongly. If the operator accepts the loss, a valid cursor of a lost team now closes the cluster instead of erasing the tablet's copy (`RestoreApiTest.cursorOfLostTeamClosesTheCluster`).
 
@@ -24,7 +24,7 @@ the list of 0.3.0's promises, and the text in quotation marks is from that list 
 - **J14, `erased` beside an old disk.** Fixed: [bug-old-disk-status.md](bug-old-disk-status.md), [bug-old-disk-at-failover.md](bug-old-disk-at-failover.md) and [bug-old-disk-during-later-sweep.md](bug-old-disk-during-later-sweep.md), each with its test in `ErasureTest`. I11 now checks old disks once the faults have ended. The rest is impossible: before a node with an old disk has answered a check, the cluster's state is the same as with a current disk.
 - **J15, stores of moved replicas on a node without its log.** Fixed: [bug-orphaned-store.md](bug-orphaned-store.md) and `RecoveryTest.nodeThatHasLostItsLogDeletesTheStoresOfMovedReplicas`.
 - **J16, a diverged replica.** Outside the promises. They "assume that nodes fail by stopping, pausing, losing messages, or losing or damaging their disks", and checksums find damage, so replicas with one log differ only through a defect; the text of D12 in docs/upgrading.md says "Field values are not part of it". The simulation compares every replica's values with its model, and now also the directories, held totals and export offsets, and found no such defect ([review-of-checks.md](review-of-checks.md)). The digest is unchanged.
-- **J17, a follower that contradicts its leader.** Outside the promises: it needs the loss of a majority of a partition's disks, and D2 covers "a minority of each partition's disks". Entries that this check misses are now detected if another partition, a cursor or a backup has seen them ([bug-majority-loss-breaks-revokes.md](bug-majority-loss-breaks-revokes.md)). That is Open while the other partition is unreachable, with the expected failure of J6.
+- **J17, a follower that contradicts its leader.** Outside the promises: it needs the loss of a majority of a partition's disks, and D2 covers "a minority of each partition's disks". Entries that this check misses are now detected if another partition, a cursor or a backup has seen them ([bug-majority-loss-breaks-revokes.md](bug-majority-loss-breaks-revokes.md)). That is Open for snapshots of block devices while the other partition is unreachable, with the expected failure of J6.
 - **J18, `backupsExpireAt` while snapshots fail.** Fixed: [bug-backup-expiry-too-early.md](bug-backup-expiry-too-early.md), which names its tests.
 - **J19, two targets with one path.** Fixed for the reports: [bug-backup-expiry-too-early.md](bug-backup-expiry-too-early.md). A report of 0.3.0 has no ID, so the first upgraded run at its path takes it for its own and drops its overdue backups. No fix can tell whose it is; the other machine corrects that with its first report. `RestoreTest.keepsTheReportsOfTwoTargetsWithOnePathApart` was weakened to accept that. The lag metric is outside the promises: it "shows what a restore would lack", and a restore can use the most recent target.
 - **J20, `pendingDevices` omits a store after a restore.** Impossible: the store's only record was in the lost history, so the restored cluster equals one that this store never pulled. Its first pull lists it again and resyncs it. Known stores are now listed for a patient whose admission was lost ([bug-pending-devices-of-lost-patient.md](bug-pending-devices-of-lost-patient.md)).

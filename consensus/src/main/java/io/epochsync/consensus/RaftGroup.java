@@ -51,8 +51,8 @@ public interface RaftGroup {
   long getRecoveryMillis();
 
   /**
-   * Returns whether a restart guard has found a majority of the voters without their logs, and no
-   * leader has been established since. Committed entries can then be lost.
+   * Returns whether a restart guard has found a majority of the voters on copied logs or none, and
+   * no leader has been established since. Committed entries can then be lost.
    */
   boolean hasLostMajority();
 

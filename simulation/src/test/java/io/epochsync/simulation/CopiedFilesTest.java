@@ -116,6 +116,31 @@ final class CopiedFilesTest {
         .anyMatch(event -> event.startsWith("state p1"));
   }
 
+  /** The partitions with both nodes wait for the dead one, as they do after a plain restart. */
+  @Test
+  void undecidedCopyRepairsThePartitionsWithAMajorityOfCurrentVoters() {
+    Scenario scenario =
+        new Scenario(new ClusterShape(4, 4, 3, 1 << 20, 1L << 30, Long.MAX_VALUE, 5_000));
+    List<SimulatedNode> nodes = scenario.cluster.getNodes();
+    scenario.scheduler.runFor(5_000);
+    // The controller is on nodes 0 to 2, and keeps its majority.
+    SimulatedNode movedNode = nodes.get(3);
+    SimulatedNode deadNode = nodes.get(0);
+    movedNode.killProcess();
+    deadNode.killProcess();
+
+    movedNode.startProcess(/* hasCopiedFiles= */ true);
+    scenario.scheduler.runFor(60_000);
+
+    // One partition never had the dead node, and one has replaced it.
+    assertThat(movedNode.listReplicas())
+        .hasSize(2)
+        .allMatch(replica -> replica.waitReason().isEmpty())
+        .allMatch(replica -> replica.voters().stream().noneMatch(voter -> voter.node() == 0));
+    deadNode.startProcess();
+    assertClosure(scenario, false);
+  }
+
   private static Scenario createScenario(int nodeCount) {
     int partitionCount = nodeCount == 9 ? 3 : nodeCount;
     Scenario scenario =

@@ -22,6 +22,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Loses committed entries without a declaration. */
@@ -171,6 +172,7 @@ final class LostHistoryTest {
     String user = findUserWithDirectoryOn(split.directoryNode);
     split.loseChange(
         split.directoryNode,
+        /* hasCopiedFiles= */ false,
         split.teamNode,
         () -> scenario.administrator.setMembership("north", user, true));
     // The next leader must know that the comparison is missing.
@@ -196,6 +198,7 @@ final class LostHistoryTest {
     scenario.importPatient(patient, "north");
     split.loseChange(
         split.directoryNode,
+        /* hasCopiedFiles= */ false,
         split.teamNode,
         () -> scenario.administrator.assignPatient(patient, List.of("north", "south")));
 
@@ -205,23 +208,22 @@ final class LostHistoryTest {
     split.assertClosureAfterReconnection();
   }
 
+  @Test
+  void teamOnCopiedFilesServesNoRevokedUserWhileThePeerIsUnreachable() {
+    // Three of five nodes answer from current files, so the copy counts as moved.
+    SplitCluster split = new SplitCluster(5);
+
+    assertThat(split.pullAfterLostRevoke(/* hasCopiedFiles= */ true)).isEmpty();
+
+    split.assertClosureAfterReconnection();
+  }
+
   /** Expected to fail: see the known issues in the README. */
   @Test
-  void rollbackIsNotYetDetectedWhileThePeerIsUnreachable() {
+  void blockSnapshotIsNotYetDetectedWhileThePeerIsUnreachable() {
     SplitCluster split = new SplitCluster();
-    Scenario scenario = split.scenario;
-    String user = findUserWithDirectoryOn(split.directoryNode);
-    scenario.awaitResult(scenario.administrator.setMembership("north", user, true));
-    split.loseChange(
-        split.teamNode,
-        split.directoryNode,
-        () ->
-            split.callAdmin(
-                admin ->
-                    admin.setMembership(AdminCall.of("operator"), "north", user, false, null)));
 
-    DirectReader reader = new DirectReader(scenario.cluster, new Author(user, "tablet"), "north");
-    List<String> events = scenario.pullEvents(reader, split.teamNode);
+    List<String> events = split.pullAfterLostRevoke(/* hasCopiedFiles= */ false);
 
     assertThatThrownBy(() -> assertThat(events).as("events after the revoke").isEmpty())
         .isInstanceOf(AssertionError.class)
@@ -261,14 +263,66 @@ final class LostHistoryTest {
     assertThat(nodes).noneMatch(node -> node.getProcess().isClosed());
   }
 
+  /** Two other nodes are down, and one partition with them. Most nodes have current files. */
+  @ParameterizedTest
+  @CsvSource({"1, 0", "2, 0", "1, 1"})
+  void partitionWaitsForUnreachablePeersOnlyIfMostOfItsDisksAreCopiedOrEmpty(
+      int copiedCount, int wipedCount) {
+    Scenario scenario =
+        new Scenario(new ClusterShape(9, 9, 3, 1 << 20, 1L << 30, Long.MAX_VALUE, 300_000));
+    scenario.importPatient("p1", "north");
+    scenario.scheduler.runFor(2_000);
+    List<SimulatedNode> teamNodes = scenario.listNodesOfNorth();
+    List<SimulatedNode> nodes = scenario.cluster.getNodes();
+    List<SimulatedNode> downNodes =
+        nodes.stream()
+            .flatMap(node -> node.listReplicas().stream())
+            .map(replica -> replica.voters().stream().map(voter -> nodes.get(voter.node())))
+            .map(voters -> voters.filter(node -> !teamNodes.contains(node)).toList())
+            .filter(voters -> voters.size() >= 2)
+            .findFirst()
+            .orElseThrow()
+            .subList(0, 2);
+    scenario.cluster.getCheckers().disableChecks();
+    downNodes.forEach(SimulatedNode::killProcess);
+    teamNodes.forEach(SimulatedNode::killProcess);
+    teamNodes.stream().skip(copiedCount).limit(wipedCount).forEach(SimulatedNode::wipeDisks);
+    teamNodes.stream()
+        .limit(copiedCount)
+        .forEach(node -> node.startProcess(/* hasCopiedFiles= */ true));
+
+    // The second start finds no copied files and no empty disk.
+    for (int startCount = 0; startCount < 2; startCount++) {
+      teamNodes.forEach(SimulatedNode::startProcess);
+      scenario.scheduler.runFor(20_000);
+      assertThat(teamNodes).allMatch(node -> node.getProcess().findOpenHistoryId() != null);
+      DirectReader reader = new DirectReader(scenario.cluster, Scenario.NURSE, "north");
+      assertThat(scenario.pullEvents(reader, teamNodes.getLast()).isEmpty())
+          .isEqualTo(copiedCount + wipedCount == 2);
+      teamNodes.forEach(SimulatedNode::killProcess);
+    }
+
+    startNodes(scenario, nodes);
+    DirectReader reader = new DirectReader(scenario.cluster, Scenario.NURSE, "north");
+    assertThat(scenario.pullEvents(reader, teamNodes.getLast())).contains("state p1 v0");
+    assertThat(nodes).noneMatch(node -> node.getProcess().isClosed());
+  }
+
   /** Has one replica for each partition, so one old disk is a majority. */
   private static final class SplitCluster {
-    final Scenario scenario =
-        new Scenario(new ClusterShape(3, 6, 1, 1 << 20, 1L << 30, Long.MAX_VALUE, 300_000));
+    final Scenario scenario;
     final SimulatedNode teamNode;
     final SimulatedNode directoryNode;
 
     SplitCluster() {
+      this(3);
+    }
+
+    SplitCluster(int nodeCount) {
+      scenario =
+          new Scenario(
+              new ClusterShape(
+                  nodeCount, 2 * nodeCount, 1, 1 << 20, 1L << 30, Long.MAX_VALUE, 300_000));
       scenario.importPatient("p1", "north");
       teamNode = scenario.listNodesOfNorth().getFirst();
       List<SimulatedNode> nodes = scenario.cluster.getNodes();
@@ -278,6 +332,7 @@ final class LostHistoryTest {
     /** Starts {@code restoredNode} on its disk from before {@code change}. */
     void loseChange(
         SimulatedNode restoredNode,
+        boolean hasCopiedFiles,
         SimulatedNode isolatedNode,
         Supplier<CompletableFuture<?>> change) {
       scenario.scheduler.runFor(2_000);
@@ -287,8 +342,25 @@ final class LostHistoryTest {
       scenario.scheduler.runFor(2_000);
       scenario.isolateNode(isolatedNode);
       restoredNode.restoreBackup(oldCopy);
-      restoredNode.startProcess();
+      restoredNode.startProcess(hasCopiedFiles);
       scenario.scheduler.runFor(10_000);
+    }
+
+    /** Returns the events of a user whose revoke only the isolated directory has kept. */
+    List<String> pullAfterLostRevoke(boolean hasCopiedFiles) {
+      String user = findUserWithDirectoryOn(directoryNode);
+      scenario.awaitResult(scenario.administrator.setMembership("north", user, true));
+      loseChange(
+          teamNode,
+          hasCopiedFiles,
+          directoryNode,
+          () ->
+              callAdmin(
+                  admin ->
+                      admin.setMembership(AdminCall.of("operator"), "north", user, false, null)));
+      assertThat(teamNode.getProcess().findOpenHistoryId()).isNotNull();
+      return scenario.pullEvents(
+          new DirectReader(scenario.cluster, new Author(user, "tablet"), "north"), teamNode);
     }
 
     CompletableFuture<?> callAdmin(Function<AdminService, CompletableFuture<?>> call) {

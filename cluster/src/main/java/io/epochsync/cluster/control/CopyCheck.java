@@ -4,23 +4,29 @@ import io.epochsync.cluster.RpcTypes;
 import io.epochsync.cluster.control.state.ClusterState;
 import io.epochsync.cluster.control.state.HistoryLoss;
 import io.epochsync.cluster.control.state.HistoryRecord;
+import io.epochsync.cluster.control.state.Placement;
 import io.epochsync.cluster.control.state.StateCache;
 import io.epochsync.consensus.Member;
 import io.epochsync.consensus.RaftHost;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.model.RecordCodec;
-import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whether a node that has started on copied files was moved, or belongs to a restored
- * cluster. Current files on most of the voters' nodes show a move, and half of those nodes without
- * them close the cluster. Until the decision the node starts no partition replica, so no other node
- * serves its data or catches up from it. Runs on the main shard's loop.
+ * cluster; see {@link #isRestore}. Until the decision the node starts only the replicas of
+ * partitions with a majority of voters on current files, so no other node serves outdated data or
+ * catches up with it. Runs on the main shard's loop.
  */
 public final class CopyCheck {
   private static final RecordCodec<Answer> CODEC = RecordCodec.of(Answer.class);
@@ -32,6 +38,10 @@ public final class CopyCheck {
   private final CompletableFuture<Void> completion;
   private final CompletableFuture<Void> adoption;
   private final HistoryRecord startHistory;
+  private final boolean hasCopiedFiles;
+
+  /** The partitions of which a majority of the voters has answered from current files. */
+  private final Set<Integer> currentPartitions = ConcurrentHashMap.newKeySet();
 
   /** Whether {@code cluster.restoreName} is about to close the cluster anyway. */
   private final boolean isDeclaring;
@@ -60,13 +70,19 @@ public final class CopyCheck {
     this.loop = loop;
     this.cache = cache;
     this.completion = completion;
+    hasCopiedFiles = !completion.isDone();
     startHistory = cache.getState().getHistory();
     isDeclaring = restoreName != null && !startHistory.hasRestore(restoreName);
   }
 
+  /** Returns whether the node has started on copied files. */
+  boolean hasCopiedFiles() {
+    return hasCopiedFiles;
+  }
+
   /** Any thread may call this method. */
-  boolean isDecided() {
-    return completion.isDone();
+  boolean mayOpenPartition(int partition) {
+    return completion.isDone() || currentPartitions.contains(partition);
   }
 
   /** Returns whether the files no longer count as copies. */
@@ -124,7 +140,7 @@ public final class CopyCheck {
     }
     long stateVersion = cache.getState().getVersion();
     List<Integer> nodes = listVoterNodes(cache.getState(), host);
-    List<Answer> answers = new ArrayList<>();
+    Map<Integer, Answer> answers = new HashMap<>();
     Futures.continueOnLoop(
         loop,
         Futures.callAll(
@@ -133,24 +149,27 @@ public final class CopyCheck {
                 askNode(host, node)
                     .thenAccept(
                         answer -> {
-                          answer.ifPresent(answers::add);
-                          if (isMove(answers, nodes.size())) {
+                          answer.ifPresent(value -> answers.put(node, value));
+                          if (isMove(answers, nodes)) {
                             completion.complete(null);
                           }
                         })),
         _ -> {
-          long staleCount = answers.stream().filter(answer -> !answer.hasCurrentFiles).count();
+          recordCurrentPartitions(answers);
+          IntPredicate isStale =
+              node -> answers.containsKey(node) && !hasCurrentFiles(answers, node);
           // With an outdated cluster state, a minority of the current nodes can be most of nodes.
           if (!completion.isDone()
               && !isDeclaring
-              && isRestore(staleCount, nodes.size())
-              && answers.stream().allMatch(answer -> answer.stateVersion <= stateVersion)) {
+              && isRestore(cache.getState(), nodes, isStale)
+              && answers.values().stream()
+                  .allMatch(answer -> answer.stateVersion <= stateVersion)) {
             var _ =
                 reporter.reportLoss(
                     new HistoryLoss(
                         startHistory.getId(),
                         HistoryLoss.Kind.COPIES,
-                        staleCount
+                        nodes.stream().filter(isStale::test).count()
                             + " of "
                             + nodes.size()
                             + " nodes have started on copied files or on none"));
@@ -160,16 +179,47 @@ public final class CopyCheck {
         loop::halt);
   }
 
-  /** A node that has decided may have closed the cluster, which this one must learn first. */
-  private boolean isMove(List<Answer> answers, int nodeCount) {
-    return answers.stream().allMatch(answer -> answer.restoreCount <= countRestores())
-        && !isRestore(
-            nodeCount - answers.stream().filter(Answer::hasCurrentFiles).count(), nodeCount);
+  private boolean isMove(Map<Integer, Answer> answers, List<Integer> nodes) {
+    return hasLatestHistory(answers)
+        && !isRestore(cache.getState(), nodes, node -> !hasCurrentFiles(answers, node));
   }
 
-  /** One of two nodes is half of them too, and must be able to move. */
-  private static boolean isRestore(long staleCount, int nodeCount) {
-    return 2 * staleCount >= nodeCount && staleCount >= Math.min(2, nodeCount);
+  private void recordCurrentPartitions(Map<Integer, Answer> answers) {
+    if (hasLatestHistory(answers)) {
+      cache.getState().getPartitionPlacements().stream()
+          .filter(placement -> hasMajority(placement, node -> hasCurrentFiles(answers, node)))
+          .forEach(placement -> currentPartitions.add(placement.group()));
+    }
+  }
+
+  /** A node that has decided may have closed the cluster, which this one must learn first. */
+  private boolean hasLatestHistory(Map<Integer, Answer> answers) {
+    return answers.values().stream().allMatch(answer -> answer.restoreCount <= countRestores());
+  }
+
+  /**
+   * Returns whether half of {@code nodes} are stale, and a group has no majority on the others.
+   * Such a majority includes a voter of each commit, so that group has lost nothing.
+   */
+  static boolean isRestore(ClusterState state, List<Integer> nodes, IntPredicate isStale) {
+    Set<Integer> currentNodes =
+        nodes.stream().filter(node -> !isStale.test(node)).collect(Collectors.toSet());
+    int staleCount = nodes.size() - currentNodes.size();
+    // One of two nodes is half of them too, and must be able to move.
+    return 2 * staleCount >= nodes.size()
+        && staleCount >= Math.min(2, nodes.size())
+        && !state.getPlacements().stream()
+            .allMatch(placement -> hasMajority(placement, currentNodes::contains));
+  }
+
+  private static boolean hasMajority(Placement placement, IntPredicate isCounted) {
+    List<Member> voters = placement.voters();
+    return 2 * voters.stream().mapToInt(Member::node).filter(isCounted).count() > voters.size();
+  }
+
+  private static boolean hasCurrentFiles(Map<Integer, Answer> answers, int node) {
+    Answer answer = answers.get(node);
+    return answer != null && answer.hasCurrentFiles;
   }
 
   private CompletableFuture<Optional<Answer>> askNode(RaftHost host, int node) {

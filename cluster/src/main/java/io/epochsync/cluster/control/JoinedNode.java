@@ -109,7 +109,8 @@ public final class JoinedNode {
                     runtime.network(),
                     context.config().consensus(),
                     clusterId,
-                    localNode))
+                    localNode,
+                    context.copyCheck().hasCopiedFiles()))
         .thenCompose(
             hosts ->
                 listStoredPartitions(runtime)

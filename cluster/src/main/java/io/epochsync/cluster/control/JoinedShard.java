@@ -60,7 +60,7 @@ final class JoinedShard {
             cache,
             context.config().control(),
             storedPartitions,
-            context.copyCheck()::isDecided,
+            context.copyCheck()::mayOpenPartition,
             group ->
                 group == RaftHost.CONTROLLER_GROUP
                     ? controllerHost

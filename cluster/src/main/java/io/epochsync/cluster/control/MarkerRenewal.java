@@ -5,8 +5,9 @@ import io.epochsync.cluster.control.state.StateCache;
 import io.epochsync.consensus.RaftHost;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
-import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -72,7 +73,7 @@ final class MarkerRenewal {
     List<Integer> nodes = CopyCheck.listVoterNodes(cache.getState(), host);
     nextRoundMillis = loop.getMonotonicMillis() + INTERVAL_MILLIS_PER_NODE * nodes.size();
     CompletableFuture<Void> completion = new CompletableFuture<>();
-    List<Integer> renewedNodes = new ArrayList<>();
+    Set<Integer> renewedNodes = new HashSet<>();
     Runnable finishRound = () -> completion.complete(null);
     Futures.onComplete(
         loop,
@@ -89,7 +90,9 @@ final class MarkerRenewal {
                     .thenRun(
                         () -> {
                           renewedNodes.add(node);
-                          if (renewedNodes.size() > nodes.size() / 2) {
+                          if (renewedNodes.size() > nodes.size() / 2
+                              && CopyCheck.isRestore(
+                                  cache.getState(), nodes, renewedNodes::contains)) {
                             finishRound.run();
                           }
                         })),

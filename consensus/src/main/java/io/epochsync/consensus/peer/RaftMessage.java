@@ -56,7 +56,7 @@ public sealed interface RaftMessage {
    * A restart guard's question, which a node answers even if it has no replica of the group.
    *
    * @param roundId a random ID, so that no answer to an earlier question counts
-   * @param hasLostMajority whether an earlier round has found most voters without their logs
+   * @param hasLostMajority whether an earlier round has found most voters on copied logs or none
    */
   record Probe(long roundId, boolean hasLostMajority) implements RaftMessage {}
 
@@ -81,6 +81,8 @@ public sealed interface RaftMessage {
   enum ProbeStatus {
     /** The node has no replica of the group, or only its tombstone. */
     ABSENT,
+    /** As {@link #RECOVERING}, on a node that has started on copied files. */
+    COPIED,
     /** The replica is not running, or has not caught up since its start. */
     RECOVERING,
     /** The replica has caught up since its start. */

@@ -60,7 +60,8 @@ final class MicroRaftHost implements RaftHost {
       PeerTransport transport,
       SnapshotThrottle throttle,
       ConsensusConfig config,
-      int localNode) {
+      int localNode,
+      boolean hasCopiedFiles) {
     this.shard = shard;
     this.loop = shard.getLoop();
     this.localNode = localNode;
@@ -75,7 +76,8 @@ final class MicroRaftHost implements RaftHost {
             new MessageSender(wal, messenger),
             new ReplicaScheduler(loop, messenger),
             throttle,
-            new LostNodes(messenger));
+            new LostNodes(messenger),
+            hasCopiedFiles);
     this.compactor = new LogCompactor(context, replicas);
   }
 
@@ -387,7 +389,7 @@ final class MicroRaftHost implements RaftHost {
     }
     Replica replica = replicas.get(group);
     RaftMessage.ProbeStatus inactiveStatus =
-        log.isDeleted() ? RaftMessage.ProbeStatus.ABSENT : RaftMessage.ProbeStatus.RECOVERING;
+        log.isDeleted() ? RaftMessage.ProbeStatus.ABSENT : context.getRecoveryStatus();
     context
         .sender()
         .sendAfterSync(

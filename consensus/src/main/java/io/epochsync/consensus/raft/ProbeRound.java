@@ -41,7 +41,7 @@ final class ProbeRound {
     addAnswer(
         log.getMember(),
         log.getCurrentTerm(),
-        describeLog(id, ProbeStatus.RECOVERING, log, lostNodes));
+        describeLog(id, context.getRecoveryStatus(), log, lostNodes));
   }
 
   static ProbeResponse describeLog(
@@ -153,18 +153,19 @@ final class ProbeRound {
                     answer.term() == term && answer.response().probeStatus() == ProbeStatus.LEADER);
   }
 
-  /** Returns whether the group has entries, and a majority of its voters has none of them. */
+  /** Returns whether the group has entries, and a majority of its voters has none or a copy. */
   boolean hasLostMajority() {
     ProbeResponse latest = getLatestResponse();
     return latest.commitIndex() > 0
-        && latest.committedConfiguration().hasMajority(this::hasNoEntries);
+        && latest.committedConfiguration().hasMajority(this::lacksOriginalLog);
   }
 
-  private boolean hasNoEntries(Member voter) {
+  private boolean lacksOriginalLog(Member voter) {
     Answer answer = answers.get(voter.node());
     return answer == null
         ? isLost(voter)
-        : getProbeStatus(voter) == ProbeStatus.ABSENT || answer.response().last().index() == 0;
+        : getProbeStatus(voter).compareTo(ProbeStatus.COPIED) <= 0
+            || answer.response().last().index() == 0;
   }
 
   int getHighestTerm() {

@@ -1,6 +1,7 @@
 package io.epochsync.consensus.raft;
 
 import io.epochsync.consensus.ConsensusConfig;
+import io.epochsync.consensus.RaftGroup;
 import io.epochsync.consensus.RaftHost;
 import io.epochsync.consensus.log.WriteAheadLog;
 import io.epochsync.consensus.mitigation.CommitQuorumPatch;
@@ -40,6 +41,8 @@ public final class RaftHosts {
   /**
    * Recovers the write-ahead log in {@code disk}, starts {@code network}, and returns the hosts by
    * shard index. Call it on the loop of {@code main}. The future fails if the log cannot be used.
+   *
+   * @param hasCopiedFiles whether {@code disk} is a copy; see {@link RaftGroup#hasLostMajority}
    */
   public static CompletableFuture<List<RaftHost>> open(
       Shard main,
@@ -47,7 +50,8 @@ public final class RaftHosts {
       Network network,
       ConsensusConfig config,
       long clusterId,
-      int localNode) {
+      int localNode,
+      boolean hasCopiedFiles) {
     CommitQuorumPatch.install();
     PeerTransport transport = new PeerTransport(main, network);
     SnapshotThrottle throttle = new SnapshotThrottle(config.snapshotBytesPerSecond());
@@ -63,7 +67,8 @@ public final class RaftHosts {
                             transport,
                             throttle,
                             shardConfig,
-                            localNode)))
+                            localNode,
+                            hasCopiedFiles)))
         .thenCompose(
             hosts ->
                 new RaftHosts(main, disk, localNode, hosts)

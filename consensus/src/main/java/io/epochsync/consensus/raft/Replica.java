@@ -261,7 +261,7 @@ final class Replica implements RaftReplica, EntryApplier.Listener {
 
   RaftMessage.ProbeStatus getProbeStatus() {
     if (!isServing()) {
-      return RaftMessage.ProbeStatus.RECOVERING;
+      return context.getRecoveryStatus();
     }
     return lastLedTerm == log.getCurrentTerm()
         ? RaftMessage.ProbeStatus.LEADER

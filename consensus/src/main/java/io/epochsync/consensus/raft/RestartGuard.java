@@ -56,7 +56,7 @@ final class RestartGuard {
     return requiredPosition != null;
   }
 
-  /** Returns whether a round has found a majority of the voters without their logs. */
+  /** Returns whether a round has found a majority of the voters on copied logs or none. */
   boolean hasLostMajority() {
     return hasLostMajority;
   }

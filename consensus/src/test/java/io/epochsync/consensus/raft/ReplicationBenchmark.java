@@ -67,7 +67,8 @@ public final class ReplicationBenchmark {
                         network,
                         ConsensusConfig.DEFAULT,
                         1,
-                        node))
+                        node,
+                        /* hasCopiedFiles= */ false))
             .join()
             .getFirst();
     loop.execute(

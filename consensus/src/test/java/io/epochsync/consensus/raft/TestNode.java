@@ -88,7 +88,14 @@ final class TestNode {
         Shard.createMain(
             machine.getLoop().getShardLoops(),
             IntStream.range(0, cluster.groupCount).boxed().toList());
-    return RaftHosts.open(main, machine.getDisk(), machine.getNetwork(), cluster.config, 1, id)
+    return RaftHosts.open(
+            main,
+            machine.getDisk(),
+            machine.getNetwork(),
+            cluster.config,
+            1,
+            id,
+            /* hasCopiedFiles= */ false)
         .thenCompose(
             opened -> main.queryAllShards(index -> openReplicas(opened.get(index), initialVoters)))
         .thenAccept(opened -> hosts = opened);

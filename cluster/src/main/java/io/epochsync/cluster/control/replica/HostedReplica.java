@@ -20,7 +20,7 @@ import io.epochsync.core.store.CorruptStoreException;
 import io.epochsync.protocol.ByteWriter;
 import io.epochsync.protocol.MalformedDataException;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -45,13 +45,13 @@ final class HostedReplica implements ReplicaListener {
   private static final long CONFIRMATION_INTERVAL_MILLIS = 1_000;
   private static final long OPEN_RETRY_MILLIS = 50;
 
-  /** What the replicas of one shard share. {@code mayOpenPartitions} never returns to false. */
+  /** What the replicas of one shard share. {@code mayOpenPartition} never returns to false. */
   record Context(
       EventLoop loop,
       RaftHost host,
       ShardStateCache cache,
       ControlConfig config,
-      BooleanSupplier mayOpenPartitions) {}
+      IntPredicate mayOpenPartition) {}
 
   private enum Phase {
     OPENING,
@@ -131,9 +131,9 @@ final class HostedReplica implements ReplicaListener {
     if (phase != Phase.OPENING) {
       return;
     }
-    if (group != RaftHost.CONTROLLER_GROUP && !context.mayOpenPartitions().getAsBoolean()) {
+    if (group != RaftHost.CONTROLLER_GROUP && !context.mayOpenPartition().test(group)) {
       waitReason =
-          "on copied files, and waiting for more nodes to show whether the cluster was restored";
+          "on copied files, and waiting for more nodes to show whether the cluster was restored; start them, or run 'epochsync admin node declare-lost' for those that can never return";
       loop.schedule(OPEN_RETRY_MILLIS, this::open);
       return;
     }

@@ -24,8 +24,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -60,9 +60,9 @@ public final class ReplicaManager {
       ShardStateCache cache,
       ControlConfig config,
       Set<Integer> storedPartitions,
-      BooleanSupplier mayOpenPartitions,
+      IntPredicate mayOpenPartition,
       IntFunction<ReplicaStorage> storageFactory) {
-    context = new HostedReplica.Context(loop, host, cache, config, mayOpenPartitions);
+    context = new HostedReplica.Context(loop, host, cache, config, mayOpenPartition);
     this.loop = loop;
     this.host = host;
     this.cache = cache;

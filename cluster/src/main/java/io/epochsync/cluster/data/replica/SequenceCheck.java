@@ -46,7 +46,7 @@ public final class SequenceCheck {
   /**
    * Entries are lost only if replicas restart. For this long after that, a leader serves no request
    * until the check is complete. The limit keeps an unavailable partition from blocking the others.
-   * It does not apply after a majority of the replicas has started empty.
+   * It does not apply after a majority of the replicas has started empty or on copied files.
    */
   private static final long MAX_WAIT_MILLIS = 3_000;
 
