@@ -43,5 +43,17 @@ Format: a nullable member of the row, and a status.
 | Refuse the first call | The repeat of a lost move to south, which no call follows, ends in north. When the first call arrives, that history looks the same. |
 | Refuse either, and refuse the opening until an operator decides | Nothing leaks, but the documented procedure no longer opens the cluster. |
 
-Only the last rule, or a header that marks repeats, is safe in all three histories. Both change the procedure for existing programs, and neither was built. The case
-`duplicate_assignment_while_closed` uses one user, and is expected to fail.
+**The attempt.** Refusing the first call with 409 was built, because it undoes no acknowledged call, and was run on a real process:
+
+| History | Expected | Present rule | Refusing the first call |
+| --- | --- | --- | --- |
+| Both calls are repeated | north | north | north |
+| A new move and a duplicate | south | north | north, after a 409 for the move |
+| The repeat of a lost move | south | south | north, after a 409 |
+
+It was undone. The second history still ends in north, and the third, which needs no duplicate, newly leaves the chart with the former team. The caller could not
+complete its move either: any sequence of present calls that overrides the refusal can itself be a repeat that version 5 follows.
+`RepeatedChangesTest.repeatOfALostMoveToAFormerTeamIsApplied` keeps the third history working.
+
+A complete fix needs a new member by which the API, the CLI and the console mark a call as final, and must refuse unmarked ones, which breaks the procedure of 0.3.0. A separate user for the repeats
+gives the same protection today. The case `duplicate_assignment_while_closed` uses one user, and is expected to fail.

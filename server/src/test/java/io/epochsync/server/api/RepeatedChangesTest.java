@@ -48,6 +48,18 @@ class RepeatedChangesTest {
   }
 
   @Test
+  void repeatOfALostMoveToAFormerTeamIsApplied() throws Exception {
+    Call move = new Call(TEAMS, "{'teams':['south']}");
+    runCalls(move, new Call(TEAMS, "{'teams':['north'],'sourceVersion':5}"));
+    closeCluster();
+
+    runCalls(move);
+    node.callAsAdmin("POST /v1/admin/cluster/open", "");
+
+    assertThat(readTeams()).isEqualTo("[\"south\"]");
+  }
+
+  @Test
   void duplicateFromAnotherCallerUndoesNoMoveToAFormerTeam() throws Exception {
     Call grant = new Call(TEAMS, "{'teams':['north'],'sourceVersion':5}");
     Call move = new Call(TEAMS, "{'teams':['south']}");
