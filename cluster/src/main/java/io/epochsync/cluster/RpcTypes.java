@@ -96,6 +96,7 @@ public final class RpcTypes {
   public static final int FIND_BACKUP_EXPIRY = 113;
   public static final int READ_EXPORT_SETTING = 119;
   public static final int DESCRIBE_SURVIVING_COPY = 120;
+  public static final int SEARCH_PURGES = 125;
   public static final int COUNT_UNERASED_PURGES = 118;
 
   /** Returns the digests of the receiver's replicas at the log indexes in the request. */

@@ -35,6 +35,7 @@ import io.epochsync.cluster.data.erasure.SweepCoordinator;
 import io.epochsync.cluster.data.erasure.SweepPreparation;
 import io.epochsync.cluster.data.export.ExportRead;
 import io.epochsync.cluster.data.export.NodeExportService;
+import io.epochsync.cluster.data.export.PurgeSearch;
 import io.epochsync.cluster.data.export.SurvivingCopy;
 import io.epochsync.cluster.data.fence.FenceTracker;
 import io.epochsync.cluster.data.fence.GateRequest;
@@ -131,6 +132,7 @@ final class ShardDataPlane implements DataPlane {
           LateNoteCheck.READ_SETTING,
           ReviewHistory.CONFIRM,
           SurvivingCopy.DESCRIBE_COPY,
+          PurgeSearch.SEARCH,
           Purges.FIND_DISCARDED_WRITE,
           StatusJob.READ,
           Retention.TRUNCATE,

@@ -1,5 +1,6 @@
 package io.epochsync.core.export;
 
+import io.epochsync.core.directory.Purge;
 import io.epochsync.core.model.Hashes;
 import io.epochsync.core.model.Lists;
 import io.epochsync.core.patient.HeldWrite;
@@ -11,11 +12,12 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Removes purged data from the records of an {@link ExportLog}. Immutable. */
-final class PurgeFilter {
+/** Removes purged data from the records of the export. Immutable. */
+public final class PurgeFilter {
   private final Hashes hashes;
   private final Set<String> purgedPatients = new HashSet<>();
   private final Map<String, Set<String>> purgedRecords = new HashMap<>();
@@ -34,6 +36,27 @@ final class PurgeFilter {
     }
   }
 
+  /**
+   * Returns {@code records} without the data of {@code purges}. Unlike an {@link ExportLog}, they
+   * can have states.
+   */
+  public static List<ExportRecord> redactRecords(
+      List<ExportRecord> records, List<Purge> purges, Hashes hashes) {
+    PurgeFilter filter =
+        new PurgeFilter(
+            purges.stream()
+                .map(purge -> new Row(purge.sequence(), purge.patient(), purge.records()))
+                .toList(),
+            hashes);
+    return records.stream()
+        .filter(
+            record ->
+                !(record.event() instanceof ExportEvent.State state
+                    && filter.purgedPatients.contains(state.patient())))
+        .map(record -> Objects.requireNonNullElse(filter.findRedaction(record), record))
+        .toList();
+  }
+
   /** Returns {@code record} without purged data, or null if it has none. */
   @Nullable ExportRecord findRedaction(ExportRecord record) {
     String subject = record.event().getSubject();
@@ -47,6 +70,9 @@ final class PurgeFilter {
           case ExportEvent.Entry entry when records != null -> redactEntry(entry, records);
           case ExportEvent.Creation creation when records != null ->
               redactCreation(creation, records);
+          case ExportEvent.State state when records != null ->
+              new ExportEvent.State(
+                  subject, state.assignment(), state.content().excludeRecords(records, hashes));
           default -> null;
         };
     return redacted == null ? null : new ExportRecord(record.timeMillis(), redacted);

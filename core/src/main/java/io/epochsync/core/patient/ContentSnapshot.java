@@ -206,13 +206,22 @@ public record ContentSnapshot(
       PatientImage.Scope scope,
       long keyHorizonMillis,
       BiConsumer<byte[], byte[]> sink) {
-    return readImage(store, scope, image -> exportImage(store, image, keyHorizonMillis, sink));
+    return readImage(
+        store, scope, image -> exportImage(store, image, image.entryCount, keyHorizonMillis, sink));
   }
 
-  /** As {@link #exportFoldedRows}, for an {@code image} that can have later entries. */
+  /**
+   * As {@link #exportFoldedRows}, for an {@code image} that can have later entries.
+   *
+   * @param foldId determines the IDs of new pages, and must differ between different contents
+   */
   PatientContent.Header exportImage(
-      Store store, PatientImage image, long keyHorizonMillis, BiConsumer<byte[], byte[]> sink) {
-    PageChanges changes = new PageChanges(hashes, sizes, image.entryCount);
+      Store store,
+      PatientImage image,
+      long foldId,
+      long keyHorizonMillis,
+      BiConsumer<byte[], byte[]> sink) {
+    PageChanges changes = new PageChanges(hashes, sizes, foldId);
     NavigableMap<byte[], byte[]> folded = new TreeMap<>(Arrays::compareUnsigned);
     folded.put(rows.createKey(IMAGE_POSITION), image.encodeRow(keyHorizonMillis, changes));
     changes.keptIds.forEach(

@@ -4,6 +4,8 @@ import io.epochsync.core.model.Hashes;
 import io.epochsync.core.store.Store;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +49,33 @@ public record DetachedPatient(
     return pieces.stream().mapToLong(piece -> piece.value().length).sum();
   }
 
+  /**
+   * Returns this patient after the purge of the records and writes {@code purgedIds}. Its version
+   * and entry count stay, because other copies can have other entries under the following numbers.
+   */
+  public DetachedPatient excludeRecords(Set<String> purgedIds, Hashes hashes) {
+    Set<String> newIds = new TreeSet<>(purgedIds);
+    purgedRecords.forEach(newIds::remove);
+    if (newIds.isEmpty()) {
+      return this;
+    }
+    synchronized (JournalFold.LARGE_FOLD_LOCK) {
+      Draft draft = openDraft(PatientImage.Scope.RECORDS_AND_LEDGER, hashes);
+      long entryCount = draft.getEntryCount();
+      long foldId = entryCount;
+      draft.image.loadStatuses(newIds);
+      for (String id : newIds) {
+        draft.applyEntry(
+            JournalEntry.ofAction(
+                JournalEntry.Kind.RECORD_PURGED, id, draft.image.getVersion(), "", 0));
+        foldId = hashes.hashPair(foldId, hashes.hashText(id));
+      }
+      draft.image.entryCount = entryCount;
+      newIds.addAll(purgedRecords);
+      return ofChunks(draft.encodeChunks(foldId), keyHorizonMillis, List.copyOf(newIds));
+    }
+  }
+
   public Draft openDraft(PatientImage.Scope scope, Hashes hashes) {
     return new Draft(
         ContentSnapshot.ofExclusiveRows(
@@ -79,10 +108,15 @@ public record DetachedPatient(
 
     /** Returns the chunks of a handoff. Afterwards the image cannot be read. */
     public List<ContentChunk> encodeChunks() {
+      return encodeChunks(image.entryCount);
+    }
+
+    private List<ContentChunk> encodeChunks(long foldId) {
       ContentChunk.Splitter splitter =
           new ContentChunk.Splitter(MAX_CHUNK_BYTES, snapshot.hashes());
       return splitter.createChunks(
-          snapshot.exportImage(new EmptyStore(), image, keyHorizonMillis, splitter::addRow));
+          snapshot.exportImage(
+              new EmptyStore(), image, foldId, keyHorizonMillis, splitter::addRow));
     }
   }
 }

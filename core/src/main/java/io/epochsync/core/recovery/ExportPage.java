@@ -1,7 +1,10 @@
 package io.epochsync.core.recovery;
 
+import io.epochsync.core.directory.Purge;
 import io.epochsync.core.export.ExportEvent;
 import io.epochsync.core.export.ExportRecord;
+import io.epochsync.core.export.PurgeFilter;
+import io.epochsync.core.model.Hashes;
 import io.epochsync.core.model.RecordCodec;
 import java.util.List;
 import java.util.Set;
@@ -41,6 +44,16 @@ public record ExportPage(
 
   public ExportPage withReplicas(List<String> urls) {
     return new ExportPage(records, cursor, isSnapshot, heartbeatMillis, urls);
+  }
+
+  /** Returns this page without the data of {@code purges}, which its partition can lack. */
+  public ExportPage applyPurges(List<Purge> purges, Hashes hashes) {
+    return new ExportPage(
+        PurgeFilter.redactRecords(records, purges, hashes),
+        cursor,
+        isSnapshot,
+        heartbeatMillis,
+        replicas);
   }
 
   /** Skips the phase that 0.3.0 lacks. A restore then takes the settings from the audit trail. */

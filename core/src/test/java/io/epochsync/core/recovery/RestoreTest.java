@@ -12,14 +12,18 @@ import io.epochsync.core.command.Command;
 import io.epochsync.core.directory.AccessOperation;
 import io.epochsync.core.directory.AccessOutcome;
 import io.epochsync.core.directory.PatientEntry;
+import io.epochsync.core.directory.Purge;
 import io.epochsync.core.directory.PurgeLedger;
 import io.epochsync.core.directory.Target;
 import io.epochsync.core.export.BackupCatalog;
 import io.epochsync.core.export.ExportEvent;
 import io.epochsync.core.export.ExportRecord;
+import io.epochsync.core.export.PurgeFilter;
 import io.epochsync.core.export.RestoreItem;
 import io.epochsync.core.model.Author;
+import io.epochsync.core.model.Hashes;
 import io.epochsync.core.model.TeamRef;
+import io.epochsync.core.patient.HeldWrite;
 import io.epochsync.core.patient.PatientCopy;
 import io.epochsync.core.patient.PatientImage;
 import io.epochsync.core.team.DeviceSync;
@@ -496,6 +500,53 @@ final class RestoreTest {
     assertThatThrownBy(() -> assertThat(catalog.findLastExpiry(2)).as("restored").isNull())
         .isInstanceOf(AssertionError.class)
         .hasMessageContaining("restored");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 400})
+  void stateWithoutTheDataOfALostPurgeKeepsItsSequenceAndOtherRecords(int largeRecordCount) {
+    Set<String> expectedIds = new TreeSet<>(Set.of("chart", "later"));
+    for (int index = 0; index < largeRecordCount; index++) {
+      String id = (index % 2 == 0 ? "a" : "z") + index;
+      expectedIds.add(id);
+      cluster.writeRecords(
+          NORTH, patient, Operation.create(id, TestCluster.createField("text", "x".repeat(5_000))));
+    }
+    cluster.writeMutation(NORTH, NURSE, createWrite("visit"));
+    for (String key : List.of("draft", "held")) {
+      Operation update = Operation.update("missing", createMarkedField(key));
+      Operation padding =
+          Operation.update("absent", TestCluster.createField("text", "x".repeat(100_000)));
+      cluster.writeMutation(
+          NORTH, NURSE, Mutation.of(key, patient, Operations.of(update, padding)));
+    }
+    cluster.getLeader(NORTH).writeCheckpoint();
+    takeSnapshot();
+    cluster.writeMutation(NORTH, NURSE, createWrite("later"));
+    List<String> purgedIds = List.of("visit", HeldWrite.createPurgeId("draft"));
+    Purge purge =
+        new Purge(
+            "3-0", 0, patient, purgedIds, "admin", null, 1, List.of(), Purge.Stage.FENCED, 0, null);
+
+    List<ExportRecord> records =
+        PurgeFilter.redactRecords(
+            archive.stream().map(event -> new ExportRecord(0, event)).toList(),
+            List.of(purge),
+            new Hashes(TestCluster.DATA_ID));
+
+    assertThat(
+            MarkerScanner.findMarkers(
+                sink -> records.stream().map(ExportRecord.CODEC::encode).forEach(sink)))
+        .containsExactlyInAnyOrder("chart", "held");
+    archive.clear();
+    records.forEach(record -> archive.add(record.event()));
+    archive.addAll(exporter.readAllStreams());
+    restoreArchive();
+    assertThat(readRecordIds(NEW_NORTH)).isEqualTo(expectedIds);
+    assertThat(getHome(NEW_NORTH).getPurgedRecords())
+        .containsExactlyInAnyOrderElementsOf(purgedIds);
+    assertThat(restored.writeMutation(NEW_NORTH, NURSE, createWrite("chart")))
+        .isEqualTo(MutationResult.applied(1, true, List.of()));
   }
 
   @Test

@@ -26,6 +26,7 @@ import io.epochsync.core.patient.PatientCopy;
 import io.epochsync.core.recovery.ExportCursor;
 import io.epochsync.core.recovery.ExportPage;
 import io.epochsync.core.recovery.ExportPlanner;
+import io.epochsync.core.store.Store;
 import io.epochsync.core.team.SizeEstimator;
 import io.epochsync.core.team.Team;
 import io.epochsync.protocol.ApiException;
@@ -260,23 +261,19 @@ public final class ExportRead implements GatedTransmission.Sender {
   private CompletableFuture<Boolean> sendPlanned(
       PartitionReplica replica, Partition state, Planned planned, Consumer<Partition> check) {
     long byteCount = planned.plan.estimatedBytes();
-    List<String> replicas = router.getReplicaUrls(replica.partition);
+    boolean isInconsistent = view.findInconsistency() != null;
     Team team = planned.gateTeam;
     return pageMemory
         .reserve(new PageMemory.Demand(byteCount, SizeEstimator.JSON.estimateBytes(byteCount, 1)))
         .thenCompose(
             memory ->
-                replica
-                    .store
-                    .runJob(
-                        priority,
-                        store ->
-                            encodePage(planned.plan.reader().apply(store).withReplicas(replicas)))
+                buildPage(replica, planned.plan, isInconsistent)
                     .thenCompose(replica::keepUntilGateOpens)
                     .thenApply(
                         result -> {
                           if (result.isEmpty()
                               || !replica.isServing(state)
+                              || (!isInconsistent && view.findInconsistency() != null)
                               || team.getReadEpoch() != planned.purgeCount) {
                             return false;
                           }
@@ -293,6 +290,26 @@ public final class ExportRead implements GatedTransmission.Sender {
                             memory.release();
                           }
                         }));
+  }
+
+  /** If {@code isInconsistent}, the partition can have lost purges that the directories have. */
+  private CompletableFuture<Optional<Result>> buildPage(
+      PartitionReplica replica, ExportPlanner.Plan plan, boolean isInconsistent) {
+    List<String> replicas = router.getReplicaUrls(replica.partition);
+    Function<Store, ExportPage> reader = plan.reader().andThen(page -> page.withReplicas(replicas));
+    if (!isInconsistent) {
+      return replica.store.runJob(priority, reader.andThen(this::encodePage));
+    }
+    return replica
+        .store
+        .runJob(priority, reader)
+        .thenCompose(
+            page ->
+                PurgeSearch.findPurges(directories, router, page.collectPatients())
+                    .thenCompose(
+                        purges ->
+                            replica.store.runJob(
+                                priority, _ -> encodePage(page.applyPurges(purges, hashes)))));
   }
 
   /** Returns empty if the only patient of the page has left. */
