@@ -38,6 +38,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Searches every simulated disk when a purge is reported as erased. */
 final class ErasureTest {
@@ -48,9 +49,9 @@ final class ErasureTest {
   private static final ClusterShape FOUR_NODES =
       new ClusterShape(4, 4, 3, 1 << 20, 1L << 30, Long.MAX_VALUE, HOUR_MILLIS);
 
-  /** Expects the failure of a known issue. */
-  @Test
-  void newNodeThatNeverLearnsOfItsRemovalIsNotYetPending() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void newNodeThatNeverLearnsOfItsRemovalErasesWhenItReturns(boolean pollsStatus) {
     Fixture fixture = new Fixture(FOUR_NODES);
     fixture.scheduler.runFor(5_000);
     SimulatedNode node = fixture.cluster.getNodes().getLast();
@@ -69,11 +70,19 @@ final class ErasureTest {
         process -> process.getClusterService().addNode(AdminCall.of("admin"), node.getId()));
     fixture.scheduler.runFor(120_000);
 
-    fixture.cluster.getNetwork().unblockLinks();
-    fixture.scheduler.runFor(5_000);
-
-    assertThat(fixture.readStatus(purge).purge().stage()).isEqualTo(Purge.Stage.ERASED);
     assertThat(scanNode(node)).contains("chart");
+
+    fixture.cluster.getNetwork().unblockLinks();
+    for (int step = 0; step < 50; step++) {
+      // A status call can make the check of the node precede its first heartbeat.
+      if (pollsStatus) {
+        fixture.readStatus(purge);
+      }
+      fixture.scheduler.runFor(100);
+    }
+    fixture.awaitErasure(purge, SWEEP_TIMEOUT_MILLIS);
+
+    assertThat(fixture.findMarkers()).isEmpty();
   }
 
   @Test

@@ -100,8 +100,14 @@ final class CachedClusterView implements ClusterView {
   @Override
   public CompletableFuture<Boolean> advanceErasedCounts(
       List<Long> baseCounts, List<Long> newCounts) {
-    return shard.callShard(
-        Shard.MAIN_INDEX, () -> erasureRecord.advanceCounts(baseCounts, newCounts));
+    // The cache of a new node that was cut off can lack its removal.
+    return shard
+        .callShard(Shard.MAIN_INDEX, () -> completedFuture(erasureRecord.isNewDirectory()))
+        .thenCompose(isNew -> isNew ? synchronize() : completedFuture(null))
+        .thenCompose(
+            _ ->
+                shard.callShard(
+                    Shard.MAIN_INDEX, () -> erasureRecord.advanceCounts(baseCounts, newCounts)));
   }
 
   @Override

@@ -62,8 +62,13 @@ public final class ErasureRecord {
     isNewDirectory = true;
   }
 
+  /** Returns whether {@link #advanceCounts} accepts any base, unless the node has been removed. */
+  public boolean isNewDirectory() {
+    return isNewDirectory;
+  }
+
   /** A removed node misses sweeps, and keeps the data that it has received until then. */
-  void recordRemoval() {
+  void recordPossibleRemoval() {
     isNewDirectory = false;
   }
 

@@ -2,7 +2,6 @@ package io.epochsync.cluster.control.state;
 
 import io.epochsync.cluster.ClusterNodeConfig;
 import io.epochsync.cluster.NodeRuntime;
-import io.epochsync.cluster.api.ClusterStatus;
 import io.epochsync.consensus.LevelRange;
 import io.epochsync.consensus.log.LogInspection;
 import io.epochsync.consensus.runtime.EventLoop;
@@ -42,6 +41,7 @@ public final class StateCache {
   private volatile long diskId = NO_DISK_ID;
   private @Nullable String restoreName;
   private long durableVersion;
+  private boolean hasHadReplica;
 
   private StateCache(NodeRuntime runtime, int localNode) {
     loop = runtime.getMainLoop();
@@ -148,11 +148,11 @@ public final class StateCache {
    */
   public void applyChanges(byte[] changes) {
     long oldTopologyVersion = state.getTopologyVersion();
+    long oldVersion = state.getVersion();
     if (state.applyChanges(changes)) {
       state.requireSupportedLevel(supportedLevels);
-      NodeRecord node = state.findNode(localNode);
-      if (node != null && node.mode() == ClusterStatus.NodeMode.REMOVED) {
-        erasureRecord.recordRemoval();
+      if (erasureRecord.isNewDirectory()) {
+        checkNewDirectory(oldVersion);
       }
       saveFile();
       changeListeners.forEach(listener -> listener.accept(changes));
@@ -194,6 +194,19 @@ public final class StateCache {
   /** Completes when the cache no longer uses the disk. */
   public CompletableFuture<Void> close() {
     return CompletableFuture.allOf(file.close(), erasureRecord.close());
+  }
+
+  /**
+   * A node that was cut off gets only the latest version of its record, so each change after {@code
+   * oldVersion} can hide a removal. That matters once the node can have received data.
+   */
+  private void checkNewDirectory(long oldVersion) {
+    if (hasHadReplica && state.getVersionOf(state.getNode(localNode)) > oldVersion) {
+      erasureRecord.recordPossibleRemoval();
+    }
+    hasHadReplica |=
+        state.getPartitionPlacements().stream()
+            .anyMatch(placement -> placement.findMember(localNode) != null);
   }
 
   /**
