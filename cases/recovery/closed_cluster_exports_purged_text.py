@@ -79,7 +79,7 @@ def check_export():
         )
 
         check_texts(read_events(cluster, early_streams), purged_patients, "the snapshot and the changes")
-        responses = [cluster.send_request(0, "GET", f"/v1/admin/export/patients/{patient}") for patient in PATIENTS]
+        responses = [cluster.send_with_retry("GET", f"/v1/admin/export/patients/{patient}") for patient in PATIENTS]
         check_texts(responses, purged_patients, "the exports of single patients")
         archive_options = cluster.create_archive_options()
         settings = cluster.take_backup(archive_options)
