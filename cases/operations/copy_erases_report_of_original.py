@@ -15,7 +15,7 @@ TARGET = "/proc/self/cwd/backups"
 CLOCK_SKEW_SECONDS = 60
 
 
-def check_expiry(is_copied):
+def check_expiry(keeps_target_id):
     with Cluster("400m", partition_count=2, node_count=1, replica_count=1) as cluster:
         cluster.create_teams(["north"], "nurse")
         cluster.assign_patients({"p1": ["north"]})
@@ -25,10 +25,9 @@ def check_expiry(is_copied):
         second_machine.mkdir()
         with contextlib.chdir(first_machine):
             run_command(cluster, *arguments)
-        if is_copied:
-            # docs/recovery.md: "Delete that file in a copy that gets its own `backup run`."
-            shutil.copytree(first_machine / "backups", second_machine / "backups")
-            (second_machine / "backups/.target/id").unlink(missing_ok=True)
+        shutil.copytree(first_machine / "backups", second_machine / "backups")
+        if not keeps_target_id:
+            (second_machine / "backups/.target/id").unlink()
         purge = purge_patient(cluster, "p1")
         time.sleep(CLOCK_SKEW_SECONDS + 2)
         with contextlib.chdir(second_machine):
@@ -41,7 +40,7 @@ def check_expiry(is_copied):
 
 run_scenarios(
     {
-        "the second target is a copy without the ID": lambda: check_expiry(True),
-        "control: the second target begins empty": lambda: check_expiry(False),
+        "the second target is a copy without the ID": lambda: check_expiry(False),
+        "the second target is a copy with the ID": lambda: check_expiry(True),
     }
 )

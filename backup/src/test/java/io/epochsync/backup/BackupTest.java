@@ -354,6 +354,27 @@ final class BackupTest {
   }
 
   @Test
+  void reportsACopyUnderAnotherIdAndARenamedTargetUnderItsOwn(@TempDir Path parent)
+      throws Exception {
+    runOnce(DAY);
+    String id = source.report.target().substring(directory.toString().length());
+    Path copy = parent.resolve("copy");
+    try (Stream<Path> files = Files.walk(directory)) {
+      for (Path file : files.toList()) {
+        Files.copy(
+            file, copy.resolve(directory.relativize(file)), StandardCopyOption.COPY_ATTRIBUTES);
+      }
+    }
+    Path renamed = Files.move(directory, parent.resolve("renamed"));
+
+    createRunner(new Archive(FileStore.open(copy.toString()), archive.key()), DAY, false).run();
+    assertThat(source.report.target()).startsWith(copy.toString()).doesNotEndWith(id);
+
+    createRunner(new Archive(FileStore.open(renamed.toString()), archive.key()), DAY, false).run();
+    assertThat(source.report.target()).isEqualTo(renamed + id);
+  }
+
+  @Test
   void idOfAnUpgradedTargetNamesItsOldestBackupAfterThatIsDeleted() throws Exception {
     runOnce(Duration.ZERO);
     BackupState oldest = readNewestState();

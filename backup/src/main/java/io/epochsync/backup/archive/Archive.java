@@ -60,8 +60,8 @@ public record Archive(FileStore store, BackupKey key) implements AutoCloseable {
   }
 
   /**
-   * Returns the random ID that tells this target from another at the same location. A new one ends
-   * with {@code suffix}.
+   * Returns the random ID that tells this target from another at the same location, and from its
+   * copies, whose deletions leave its backups. A new one ends with {@code suffix}.
    */
   public String readOrCreateTargetId(String suffix) throws IOException {
     byte[] id = store.readFile(TARGET_ID_FILE);
@@ -69,7 +69,9 @@ public record Archive(FileStore store, BackupKey key) implements AutoCloseable {
       id = (UUID.randomUUID() + suffix).getBytes(US_ASCII);
       store.createFile(TARGET_ID_FILE, id);
     }
-    return new String(id, US_ASCII);
+    return Long.toHexString(store.readFileIdentity(TARGET_ID_FILE))
+        + "-"
+        + new String(id, US_ASCII);
   }
 
   /** Returns the IDs of the backups, oldest first. */

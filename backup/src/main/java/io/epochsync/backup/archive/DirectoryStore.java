@@ -11,6 +11,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +55,14 @@ record DirectoryStore(Path root) implements FileStore {
   @Override
   public boolean hasFile(String name) {
     return Files.exists(root.resolve(name));
+  }
+
+  /** A rename and another mount keep the creation time, unlike a copy of the file. */
+  @Override
+  public long readFileIdentity(String name) throws IOException {
+    return Files.readAttributes(root.resolve(name), BasicFileAttributes.class)
+        .creationTime()
+        .toMillis();
   }
 
   @Override

@@ -38,6 +38,14 @@ public interface FileStore extends AutoCloseable {
   boolean hasFile(String name) throws IOException;
 
   /**
+   * Returns a value that stays with the existing file {@code name}, and that its copies do not
+   * have. By default a store cannot be renamed, so another location is a copy.
+   */
+  default long readFileIdentity(String name) throws IOException {
+    return getLocation().hashCode();
+  }
+
+  /**
    * Excludes other writers until the result is closed.
    *
    * @throws IOException if another writer has the lock
