@@ -5,13 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochsync.cluster.api.AdminCall;
 import io.epochsync.cluster.api.ExportService;
 import io.epochsync.cluster.api.GatedResponse;
+import io.epochsync.cluster.api.HeldWriteService;
+import io.epochsync.cluster.api.SyncService.WriteQuery;
 import io.epochsync.cluster.data.DiskSpace;
 import io.epochsync.core.directory.Purge;
+import io.epochsync.core.partition.WriteStatus;
 import io.epochsync.core.patient.HeldWrite;
 import io.epochsync.core.testing.MarkerScanner;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.Field;
 import io.epochsync.protocol.Mutation;
+import io.epochsync.protocol.MutationResult;
 import io.epochsync.protocol.Operation;
 import io.epochsync.protocol.Operations;
 import io.epochsync.simulation.cluster.SimulatedCluster;
@@ -23,6 +27,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.assertj.core.api.InstanceOfAssertFactories;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -111,6 +116,58 @@ final class WaitingHandoffTest {
     setSpareBytes(10 * RESERVE_BYTES);
     scenario.awaitResult(assignment);
     assertThat(exportPatient("large")).isInstanceOf(GatedResponse.Document.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"south", "north,west,south", "north,south", "south,east"})
+  void statusCallIsAnswered(String teams) {
+    setSpareBytes(10 * RESERVE_BYTES);
+    scenario.awaitResult(scenario.administrator.assignPatient("large", List.of("north", "west")));
+    Mutation applied = Mutation.of("applied", "large", Operations.of(Operation.create("visit")));
+    Mutation held = Mutation.of("held", "large", Operations.of(Operation.update("missing")));
+    scenario.awaitResult(
+        scenario.cluster.pushMutations(scenario.leader, Scenario.NURSE, List.of(applied, held)));
+    purgePatient("large", "chart");
+    List<WriteStatus> expected = readStatuses();
+    assertThat(expected)
+        .map(status -> status.result() == null ? null : status.result().status())
+        .containsExactly(MutationResult.Status.APPLIED, MutationResult.Status.HELD, null);
+    assertThat(expected.getFirst().purgedRecords()).containsExactly("chart");
+    setSpareBytes(0);
+    CompletableFuture<?> assignment = startHandoff(teams.split(",", -1));
+
+    assertThat(readStatuses()).isEqualTo(expected);
+
+    assertThat(assignment).isNotDone();
+  }
+
+  /** Expects the failure of a known issue. */
+  @Test
+  void reviewersReadIsNotYetServedByTheFormerHome() {
+    Mutation held = Mutation.of("held", "large", Operations.of(Operation.update("missing")));
+    scenario.awaitResult(
+        scenario.cluster.pushMutations(scenario.leader, Scenario.NURSE, List.of(held)));
+    assertThat(readAsReviewer()).isInstanceOf(GatedResponse.HeldWrite.class);
+    startHandoff("south");
+
+    assertThat(readAsReviewer())
+        .asInstanceOf(InstanceOfAssertFactories.THROWABLE)
+        .hasMessageContaining("is moving between teams");
+  }
+
+  /** Expects the failure of a known issue. */
+  @Test
+  void purgeOfAMovingPatientDoesNotYetContinueWithoutSpaceForItsCopy() {
+    startHandoff("south");
+    // As 256 MiB of free space for a patient of 25 MiB: the floor and under six times the copy.
+    setSpareBytes(-RESERVE_BYTES * 3 / 4 + (20 << 20));
+
+    CompletableFuture<String> purge = scenario.administrator.purgePatient("large", List.of());
+    scenario.scheduler.runFor(30_000);
+
+    assertThat(purge).isNotDone();
+    setSpareBytes(0);
+    assertErased(scenario.awaitResult(purge));
   }
 
   @Test
@@ -249,6 +306,48 @@ final class WaitingHandoffTest {
     scenario.scheduler.runFor(5_000);
     assertThat(assignment).isNotDone();
     return assignment;
+  }
+
+  private List<WriteStatus> readStatuses() {
+    List<WriteQuery> queries =
+        Stream.of("applied", "held", "unsent")
+            .map(key -> new WriteQuery("large", key, List.of("chart")))
+            .toList();
+    return scenario.awaitResult(
+        scenario.cluster.readWriteStatuses(scenario.otherNode, Scenario.NURSE, queries));
+  }
+
+  /** Returns the response or the refusal. */
+  private Object readAsReviewer() {
+    CompletableFuture<Object> result = new CompletableFuture<>();
+    var checkers = scenario.cluster.getCheckers();
+    SimulatedNode node = scenario.leader;
+    SimulatedSocket socket =
+        new SimulatedSocket(
+            checkers,
+            node,
+            checkers.createReadChecker("large"),
+            SimulatedSocket.Speed.FAST,
+            new SimulatedSocket.Receiver() {
+              @Override
+              public void onResponse(GatedResponse response) {
+                result.complete(response);
+              }
+
+              @Override
+              public void onRefusal(ApiException refusal) {
+                result.complete(refusal);
+              }
+            });
+    var reviewer = new HeldWriteService.Reviewer("reviewer", List.of("north", "south"));
+    node.getMachine()
+        .getLoop()
+        .execute(
+            () ->
+                node.getProcess()
+                    .getHeldWriteService()
+                    .readHeldWrite("large", "held", reviewer, socket));
+    return scenario.awaitResult(result);
   }
 
   private String purgePatient(String patient, String... records) {

@@ -147,7 +147,7 @@ public final class OutboxShipper {
   }
 
   /** Returns the last sequence that {@code destination} is known to have committed. */
-  long getDeliveredSequence(int destination) {
+  public long getDeliveredSequence(int destination) {
     Link link = links.get(destination);
     return link == null ? 0 : link.deliveredSequence;
   }

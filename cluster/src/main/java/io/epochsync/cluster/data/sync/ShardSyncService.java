@@ -163,7 +163,7 @@ public final class ShardSyncService implements SyncService {
         loop,
         () -> {
           requireOpenCluster(caller);
-          return new StatusJob(loop, config, directories, caller, writes).run();
+          return new StatusJob(loop, config, router, directories, caller, writes).run();
         });
   }
 

@@ -5,9 +5,12 @@ import io.epochsync.cluster.api.ApiCalls;
 import io.epochsync.cluster.api.Caller;
 import io.epochsync.cluster.api.SyncService.WriteQuery;
 import io.epochsync.cluster.data.DataPlaneConfig;
+import io.epochsync.cluster.data.replica.OutboxShipper;
 import io.epochsync.cluster.data.replica.PartitionReplica;
 import io.epochsync.cluster.data.routing.Directories;
 import io.epochsync.cluster.data.routing.PartitionCall;
+import io.epochsync.cluster.data.routing.PartitionRouter;
+import io.epochsync.cluster.data.routing.PatientLocation;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.directory.PatientEntry;
@@ -17,6 +20,7 @@ import io.epochsync.core.model.Author;
 import io.epochsync.core.model.TeamRef;
 import io.epochsync.core.partition.WriteStatus;
 import io.epochsync.core.patient.ContentSnapshot;
+import io.epochsync.core.patient.Handoff;
 import io.epochsync.core.patient.HeldWrite;
 import io.epochsync.core.patient.PatientCopy;
 import io.epochsync.core.patient.PatientImage;
@@ -62,6 +66,7 @@ public final class StatusJob {
   private static final Answer MOVING = new Answer(List.of());
 
   private final EventLoop loop;
+  private final PartitionRouter router;
   private final Directories directories;
   private final Caller caller;
   private final List<WriteQuery> writes;
@@ -71,7 +76,7 @@ public final class StatusJob {
 
   /** A write that names no purged record gets at most {@code maxPurgedCount} record IDs. */
   record Query(
-      String home, String patient, Author author, List<WriteQuery> writes, int maxPurgedCount) {}
+      PatientLocation location, Author author, List<WriteQuery> writes, int maxPurgedCount) {}
 
   /** {@code statuses} is empty if the home is moving. */
   record Answer(List<WriteStatus> statuses) {}
@@ -79,10 +84,12 @@ public final class StatusJob {
   StatusJob(
       EventLoop loop,
       DataPlaneConfig config,
+      PartitionRouter router,
       Directories directories,
       Caller caller,
       List<WriteQuery> writes) {
     this.loop = loop;
+    this.router = router;
     this.directories = directories;
     this.caller = caller;
     this.writes = writes;
@@ -138,19 +145,16 @@ public final class StatusJob {
     }
     List<Integer> indexes = Objects.requireNonNull(indexesByPatient.get(patient));
     List<WriteQuery> queried = indexes.stream().map(writes::get).toList();
-    Author author = new Author(caller.user(), caller.device());
     return directories
-        .callHomeLeader(
+        .callHome(
             patient,
-            READ,
             home ->
-                new Query(
-                    home,
-                    patient,
-                    author,
-                    queried,
-                    Math.max(1, MAX_UNNAMED_RECORDS / writes.size())),
-            answer -> !answer.statuses.isEmpty())
+                readAt(new PatientLocation(patient, home, null), queried)
+                    .thenCompose(
+                        answer ->
+                            answer.isPresent()
+                                ? CompletableFuture.completedFuture(answer)
+                                : readEvictedCopy(patient, home, queried)))
         .thenApply(Answer::statuses)
         .exceptionally(
             failure -> {
@@ -166,16 +170,66 @@ public final class StatusJob {
             });
   }
 
+  /** The handoff to {@code home} can wait for disk space, and the copy cannot change until then. */
+  private CompletableFuture<Optional<Answer>> readEvictedCopy(
+      String patient, TeamRef home, List<WriteQuery> queried) {
+    return directories
+        .locatePatient(patient, home)
+        .thenCompose(
+            location ->
+                location.transfer() == null
+                    ? CompletableFuture.completedFuture(Optional.empty())
+                    : readAt(location, queried));
+  }
+
+  /** Returns empty if the copy is moving. */
+  private CompletableFuture<Optional<Answer>> readAt(
+      PatientLocation location, List<WriteQuery> queried) {
+    Query query =
+        new Query(
+            location,
+            new Author(caller.user(), caller.device()),
+            queried,
+            Math.max(1, MAX_UNNAMED_RECORDS / writes.size()));
+    return router
+        .callLeader(location.getPartition(), READ, query)
+        .thenApply(answer -> answer.statuses.isEmpty() ? Optional.empty() : Optional.of(answer));
+  }
+
   private static CompletableFuture<Answer> readAtHome(PartitionReplica replica, Query query) {
     return replica
         .loader
-        .findCopy(query.home, query.patient)
+        .runQuery(state -> Optional.ofNullable(query.location.findCopy(state)))
         .thenCompose(copy -> readCopy(replica, query, copy.orElse(null)));
+  }
+
+  /**
+   * A new home is pending until the mirrors have the writes of the former one. The source of a
+   * handoff has sent those itself, but {@link #awaitMirrors} omits a mirror that it has just lost.
+   */
+  private static boolean canAnswer(
+      PartitionReplica replica, PatientLocation location, PatientCopy copy) {
+    return copy.getRole() == PatientCopy.Role.HOME
+        || location.transfer() != null
+        || replica.getState().getOutgoingHandoffs().listHandoffs().stream()
+            .map(Handoff::getPlan)
+            .filter(plan -> plan.finalRole() != null && plan.patient().equals(location.patient()))
+            .filter(plan -> plan.home().equals(location.home().name()))
+            .anyMatch(
+                plan -> plan.finalRole() == PatientCopy.Role.HOME || areOutboxesDelivered(replica));
+  }
+
+  private static boolean areOutboxesDelivered(PartitionReplica replica) {
+    OutboxShipper shipper = replica.getLeadership().shipper;
+    return replica.getState().getOutboxes().stream()
+        .allMatch(
+            outbox ->
+                shipper.getDeliveredSequence(outbox.getDestination()) >= outbox.getLastSequence());
   }
 
   private static CompletableFuture<Answer> readCopy(
       PartitionReplica replica, Query query, @Nullable PatientCopy copy) {
-    if (copy == null || copy.getRole() != PatientCopy.Role.HOME || !replica.isLeader()) {
+    if (copy == null || !replica.isLeader() || !canAnswer(replica, query.location, copy)) {
       return CompletableFuture.completedFuture(MOVING);
     }
     ContentSnapshot snapshot = copy.createSnapshot();
