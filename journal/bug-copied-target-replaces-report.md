@@ -1,31 +1,44 @@
-# A copy of a target replaces its report, so `backupsExpireAt` is too early
+# A copy of a target replaced its report, so `backupsExpireAt` was too early
 
 An independent tester (a model) found it as a remainder of [T97](bug-backup-expiry-too-early.md).
 
 ## Cause
 
-The copy has the file `.target/id`, so both machines report under one name, and the last report won.
+The copy has the file `.target/id`, so both machines reported under one name, and the last report won.
+
+## First fix
+
+A report keeps those backups of the report that it replaces which expire more than a minute later. `backup run` reports a final expiry before it deletes a backup, so that is not kept.
+That left the overdue backups of an original whose run is stopped.
+
+## Wrong argument
+
+That no rule can be better, because a copy and a move look alike. They do, but both differ from the original: a copied file has another creation time.
+So the cautious answer, which [moves without the ID](bug-moved-backups-never-expire.md) get, is possible for both.
 
 ## Fix
 
-A report keeps those backups of the report that it replaces which expire more than a minute later. `backup run` reports a final expiry before it deletes a backup, so that is not kept.
+A target's ID starts with the creation time of `.target/id`, or in a bucket with a hash of its location. A copy therefore reports under its own ID, and leaves the original's report.
+A restart, another container, another mount path and a rename keep the ID.
 
 ## Rejected
 
-An ID from the machine or the inode. It changes with each container or volume, and leaves reports that never expire.
+An ID from the machine or the inode, which changes with each container or mount.
 
 Moving the kept backups of another ID into the new report. Two machines then replace each other's reports for good.
 
-## Open: an overdue backup of the original
+## Open: copies that equal their original
 
-Take a target that is copied with its ID, or under 0.3.0, which has none. A run on the copy then deletes an expired backup. In one history the copy was a move, and the
-original is destroyed. In the other the original stays, and its run is stopped. The run and the cluster see the same files and calls in both, so no rule is right
-in both. Keeping the backup would make `backupsExpireAt` permanent after every move and every restart on another machine. The operator's deletion of the copy's ID is the missing fact.
+A snapshot of a block device keeps the creation time, and so does a copy that preserves modification times on a file system without creation times. A bucket on another server can have the same name.
+A run on such a copy sees the same files and calls as a run on the original, whose deletions must count, so no rule is right for both. The same holds for the first run of 0.4.0
+on a copy from before the upgrade, because 0.3.0 recorded nothing but the path. The operator's deletion of the copy's ID, after the original has reported, is the missing fact.
 
 ## Test
 
-`RestoreTest.keepsOnlyTheUnexpiredBackupsOfAReplacedReport`, and `overdueBackupOfAnOriginalIsNotYetKeptIfItsCopyHasTheSameId`, which expects its failure
+`BackupTest.reportsACopyUnderAnotherIdAndARenamedTargetUnderItsOwn` and the case `copy_erases_report_of_original`. In `RestoreTest`: `keepsOnlyTheUnexpiredBackupsOfAReplacedReport`,
+and `overdueBackupOfAnOriginalIsNotYetKeptIfItsCopyHasTheSameId`, which expects its failure.
 
 ## Cost
 
-A backup that is deleted by hand counts until its reported expiry. While both copies have one ID, an overdue backup of one is missing from the report of the other.
+After a move to another volume or bucket, the old report counts until the operator clears it, also if `.target` has moved too. The manual of 0.3.0 already asks for that call after the deletion of a target.
+A backup that is deleted by hand counts until its reported expiry.

@@ -8,4 +8,4 @@ An independent tester (a model) found it by renaming a target with its `.target`
 
 **Test.** `RestoreTest.keepsOnlyTheUnexpiredBackupsOfAReplacedReport`, with the former path.
 
-**Cost.** A copy that keeps the ID and gets its own `backup run`, against the manual, hides the overdue backups of an original whose run is stopped.
+**Cost.** A copy that keeps the ID hid the overdue backups of an original whose run is stopped, [until copies got their own ID](bug-copied-target-replaces-report.md).

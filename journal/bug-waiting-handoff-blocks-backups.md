@@ -10,4 +10,4 @@ An independent tester (a model) found it. With 440 MiB free, a patient of 6.3 MB
 - **Gap.** An independent tester (a model) found that the status of a discarded write's purge still waited. Like that purge, it now makes the handoff serve the home.
 - **Rejected.** Letting a read use the disk's reserve, because a backup reads every patient. Serving reviewers, whose loss of access does not fence the former home.
 - **Tests.** `WaitingHandoffTest.formerHomeServesTheExportAndTheAdministrator` and `purgeStopsAReadOfTheEvictedCopy`, `cases/memory/purge_behind_waiting_handoff`.
-- **Cost.** One more call between nodes for each such read. Reviewers' reads, decisions, dry runs and `writes/status` still wait for the new home.
+- **Cost.** One more call between nodes for each such read. [Reviewers' reads](bug-waiting-handoff-blocks-reads.md) still wait for the new home.

@@ -14,4 +14,7 @@ An independent tester (a model) found it. With 300 MiB free, a patient of 900 kB
 - **Tests.** `WaitingHandoffTest`, `CanceledHandoffTest` with random orders of operations, cancellations and restarts, the simulation's seeds from 1000000000 on, and
   `cases/memory/purge_behind_waiting_handoff`.
 - **Cost.** A command, three messages, two operations and a field of a directory entry in the stored format. Two calls of one patient that overlap can be answered out of their order.
-- **Limit.** A purge of a patient whose home moves needs the space for that one copy: with three nodes, 112 MiB and six times its size.
+- **Open.** A purge of a patient whose home moves needs the space for that one copy: with three nodes, 112 MiB and six times its size. L11 promises that "purges continue" in a shortage,
+  down to the 256 MiB below which release 0.3.0 accepted no log entry. So it is broken for a patient above 24 MiB. The purge gets 503, and finishes when the copy fits.
+  `WaitingHandoffTest.purgeOfAMovingPatientDoesNotYetContinueWithoutSpaceForItsCopy` expects that. Giving an urgent handoff the shares of all nodes was assessed by reading, and rejected:
+  no measurement of the disk includes the memtables, so concurrent handoffs could fill it and stop revokes, and the largest patient would still not fit.
