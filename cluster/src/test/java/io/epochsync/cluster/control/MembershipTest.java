@@ -117,6 +117,48 @@ class MembershipTest {
   }
 
   @Test
+  void movesOfPartitionsWithoutALeaderBlockNoOtherRepair() {
+    TestCluster largeCluster = TestCluster.createRunning(5, 20);
+    int spareNode = largeCluster.startNewNode(true).getId();
+    largeCluster.waitUntilSettled();
+    // The controller is on nodes 0 to 2, and keeps its majority.
+    int lostNode = 3;
+    int crashedNode = 4;
+    largeCluster.getNode(lostNode).killProcess();
+    largeCluster.awaitResult(
+        largeCluster.getService().replaceNode(AdminCall.of("admin"), lostNode, spareNode));
+    largeCluster.waitForStatus(
+        status ->
+            status.partitions().stream()
+                    .filter(group -> hasReplica(group, crashedNode))
+                    .flatMap(group -> group.replicas().stream())
+                    .filter(replica -> replica.node() == spareNode && !replica.isCaughtUp())
+                    .count()
+                == TestCluster.CONTROL.maxMovesPerNode());
+
+    largeCluster.getNode(crashedNode).killProcess();
+
+    assertThat(countRepairablePartitions(largeCluster.getStatus(), lostNode, crashedNode))
+        .isPositive();
+    largeCluster.waitForStatus(
+        status -> countRepairablePartitions(status, lostNode, crashedNode) == 0);
+    largeCluster.getNode(crashedNode).startProcess(false);
+    largeCluster.getNode(lostNode).startProcess(false);
+    largeCluster.assertFullyReplicated();
+  }
+
+  /** Returns the number of partitions that have a replica on exactly one of the two nodes. */
+  private static long countRepairablePartitions(ClusterStatus status, int first, int second) {
+    return status.partitions().stream()
+        .filter(group -> hasReplica(group, first) != hasReplica(group, second))
+        .count();
+  }
+
+  private static boolean hasReplica(ClusterStatus.Group group, int node) {
+    return group.replicas().stream().anyMatch(replica -> replica.node() == node);
+  }
+
+  @Test
   void replicasSpreadOverNewZones() {
     cluster.addNode(3, "zone-1", false).startProcess(false);
     cluster.addNode(4, "zone-2", false).startProcess(false);

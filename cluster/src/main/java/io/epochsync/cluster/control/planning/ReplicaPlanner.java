@@ -117,7 +117,9 @@ public final class ReplicaPlanner {
       changes.add(placement.advanceMove());
     } else if (joining != null && isNeedlesslyStalled(placement, joining.node())) {
       changes.add(placement.cancelMove());
-    } else if (joining != null) {
+    } else if (joining != null
+        && observation.getLeaderNode(placement.group()) != RaftGroup.NO_LEADER) {
+      // A group without a leader sends nothing, and must not delay the repair of the others.
       countMove(placement, joining.node());
     }
   }
