@@ -122,11 +122,12 @@ public final class ClusterNode {
    * Fails if {@code user} is suspended, and until this node has joined. A cluster that awaits a
    * restore has no suspensions yet.
    */
-  public CompletableFuture<Void> authorizeOperator(String user, long timeoutMillis) {
+  public CompletableFuture<Void> authorizeOperator(
+      String user, long timeoutMillis, boolean needsController) {
     DataPlane dataPlane = getJoinedNode().getDataPlane();
     return requireNonNull(stateCache).getState().isAwaitingRestore()
         ? CompletableFuture.allOf()
-        : dataPlane.getAdminService().authorizeOperator(user, timeoutMillis);
+        : dataPlane.getAdminService().authorizeOperator(user, timeoutMillis, needsController);
   }
 
   public Readiness getReadiness() {

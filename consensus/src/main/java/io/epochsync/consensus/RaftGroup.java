@@ -2,6 +2,7 @@ package io.epochsync.consensus;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /**
  * This node's replica of one Raft group. All methods and futures run on the event loop. Every
@@ -55,6 +56,12 @@ public interface RaftGroup {
    * no leader has been established since. Committed entries can then be lost.
    */
   boolean hasLostMajority();
+
+  /**
+   * Returns whether the payload of a proposal that is in this replica's log and not yet applied
+   * matches {@code predicate}. Fails while committed entries are replayed from the log's files.
+   */
+  CompletableFuture<Boolean> searchUnappliedEntries(Predicate<byte[]> predicate);
 
   ReplicaStatus getStatus();
 }

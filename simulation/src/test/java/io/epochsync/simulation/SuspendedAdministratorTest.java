@@ -1,12 +1,14 @@
 package io.epochsync.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochsync.backup.archive.BackupState;
 import io.epochsync.backup.restore.Restorer;
 import io.epochsync.cluster.api.AdminCall;
 import io.epochsync.cluster.api.AdminService;
 import io.epochsync.cluster.api.ApiCalls;
+import io.epochsync.cluster.api.ClusterService;
 import io.epochsync.consensus.simulated.SimulatedNetwork;
 import io.epochsync.protocol.ErrorCode;
 import io.epochsync.protocol.Operations;
@@ -23,6 +25,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A suspension ends an administrator's scopes, whatever happens to its caller or directory. */
 final class SuspendedAdministratorTest {
@@ -88,9 +92,10 @@ final class SuspendedAdministratorTest {
     cluster.getNodes().getLast().killProcess();
 
     AdminService survivor = cluster.getNodes().getFirst().getProcess().getAdminService();
-    assertThat(users.stream().map(user -> findRefusal(survivor.authorizeOperator(user, 1_000))))
+    assertThat(
+            users.stream().map(user -> findRefusal(survivor.authorizeOperator(user, 1_000, false))))
         .containsOnly(ErrorCode.FORBIDDEN);
-    assertThat(findRefusal(survivor.authorizeOperator("operator", 1_000))).isNull();
+    assertThat(findRefusal(survivor.authorizeOperator("operator", 1_000, false))).isNull();
   }
 
   @Test
@@ -101,10 +106,47 @@ final class SuspendedAdministratorTest {
     single.leader.pauseProcess();
 
     CompletableFuture<Void> check =
-        single.otherNode.getProcess().getAdminService().authorizeOperator(LEAVER, 1_000);
+        single.otherNode.getProcess().getAdminService().authorizeOperator(LEAVER, 1_000, false);
 
     String refusal = single.awaitResult(check.handle((_, failure) -> String.valueOf(failure)));
     assertThat(refusal).contains("no replica has answered");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4})
+  void suspensionOutlastsACrashOfAllNodesAtItsAcknowledgement(int partitionCount) {
+    Scenario crashed = new Scenario(partitionCount);
+    List<SimulatedNode> nodes = crashed.cluster.getNodes();
+    // The first fence of a new leader waits until its commit index is saved.
+    crashed.awaitResult(crashed.administrator.setSuspension("other", true));
+    crashed.scheduler.runFor(10_000);
+    crashed.awaitResult(crashed.administrator.setSuspension(LEAVER, true));
+    nodes.forEach(SimulatedNode::cutPower);
+
+    nodes.subList(0, 2).forEach(SimulatedNode::startProcess);
+    crashed.scheduler.runFor(10_000);
+
+    AdminService survivor = nodes.getFirst().getProcess().getAdminService();
+    assertThatThrownBy(() -> crashed.awaitResult(survivor.authorizeOperator(LEAVER, 1_000, false)))
+        .hasMessageEndingWith(": user leaver is suspended");
+    crashed.awaitResult(survivor.authorizeOperator("operator", 1_000, false));
+  }
+
+  @Test
+  void nodeThatWasCutOffDuringTheSuspensionAcceptsNoChange() {
+    scenario.isolateNode(scenario.otherNode);
+    scenario.scheduler.runFor(10_000);
+    scenario.awaitResult(scenario.administrator.setSuspension(LEAVER, true));
+
+    assertThat(findRefusal(service.authorizeOperator(LEAVER, 1_000, true)))
+        .isEqualTo(ErrorCode.UNAVAILABLE);
+    assertThat(findRefusal(service.authorizeOperator("operator", 1_000, false))).isNull();
+    ClusterService cluster = scenario.otherNode.getProcess().getClusterService();
+    String confirmation =
+        scenario.awaitResult(cluster.assessLoss(thirdNode.getId())).confirmation();
+    assertThat(
+            findRefusal(cluster.declareLost(AdminCall.of(LEAVER), thirdNode.getId(), confirmation)))
+        .isEqualTo(ErrorCode.UNAVAILABLE);
   }
 
   private ErrorCode findRefusal(CompletableFuture<?> call) {

@@ -110,9 +110,12 @@ public interface AdminService {
 
   /**
    * As {@link #authorizeUser}. If the user's directory does not answer within {@code
-   * timeoutMillis}, it fails only if a reachable replica of any partition has the suspension.
+   * timeoutMillis}, it fails only if a reachable replica of any partition has the suspension. With
+   * {@code needsController}, they are asked only after the controller has answered. A node that is
+   * cut off could otherwise accept a change, and commit it later.
    */
-  CompletableFuture<Void> authorizeOperator(String user, long timeoutMillis);
+  CompletableFuture<Void> authorizeOperator(
+      String user, long timeoutMillis, boolean needsController);
 
   /**
    * Makes each repeat of {@code call}, which changes {@code target}, fail with {@code CONFLICT}.

@@ -7,14 +7,18 @@ import io.epochsync.cluster.control.planning.NodePlanner;
 import io.epochsync.cluster.control.replica.ReplicaInventory;
 import io.epochsync.cluster.control.state.StateCache;
 import io.epochsync.consensus.RaftHost;
+import io.epochsync.consensus.UnavailableException;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ErrorCode;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
+import java.util.stream.Stream;
 
 /**
  * Declares {@code node} lost. It calls the other nodes directly, because the controller may be
@@ -24,8 +28,12 @@ record LossDeclaration(EventLoop loop, RaftHost host, StateCache cache, int node
   private static final long INVENTORY_TIMEOUT_MILLIS = 2_000;
 
   CompletableFuture<LossAssessment> assessLoss() {
+    return assessLoss(new TreeMap<>());
+  }
+
+  /** Adds the answer of each reachable node to {@code inventories}. */
+  private CompletableFuture<LossAssessment> assessLoss(Map<Integer, ReplicaInventory> inventories) {
     NodePlanner.getKnownNode(cache.getState(), node);
-    Map<Integer, ReplicaInventory> inventories = new TreeMap<>();
     return callReachableNodes(
             peer ->
                 host.getRpc()
@@ -47,7 +55,8 @@ record LossDeclaration(EventLoop loop, RaftHost host, StateCache cache, int node
   /** A node that is unreachable now fetches the declaration when one of its replicas starts. */
   CompletableFuture<Boolean> declareLost(AdminCall call, String confirmation) {
     boolean isNew = !host.getLostNodes().contains(node);
-    return assessLoss()
+    Map<Integer, ReplicaInventory> inventories = new TreeMap<>();
+    return assessLoss(inventories)
         .thenCompose(
             assessment -> {
               // A declaration lowers the risks, so its retry has an outdated confirmation.
@@ -58,6 +67,14 @@ record LossDeclaration(EventLoop loop, RaftHost host, StateCache cache, int node
                         + node
                         + "; review that first");
               }
+              if (isNew && isCutOff(assessment, inventories.keySet())) {
+                throw new UnavailableException(
+                    "no group of node "
+                        + node
+                        + " has a majority among the reachable nodes "
+                        + inventories.keySet()
+                        + "; start the others, or call one of them");
+              }
               call.requireRemainingMillis(loop.getWallMillis());
               return host.declareLost(
                   Map.of(
@@ -66,6 +83,28 @@ record LossDeclaration(EventLoop loop, RaftHost host, StateCache cache, int node
             })
         .thenCompose(_ -> callReachableNodes(host::exchangeLostNodes))
         .thenApply(_ -> isNew);
+  }
+
+  /**
+   * Returns whether no group of the assessed node has a majority on {@code reachableNodes}. The
+   * others may then be healthy, and may have suspended the caller.
+   */
+  private static boolean isCutOff(LossAssessment assessment, Set<Integer> reachableNodes) {
+    return !assessment.groups().isEmpty()
+        && assessment.groups().stream().noneMatch(group -> hasMajority(group, reachableNodes));
+  }
+
+  private static boolean hasMajority(LossAssessment.Group group, Set<Integer> reachableNodes) {
+    List<Integer> remainingNodes =
+        Stream.of(
+                group.currentNodes(),
+                group.restartedNodes(),
+                group.emptyNodes(),
+                group.unreachableNodes())
+            .flatMap(List::stream)
+            .toList();
+    return remainingNodes.stream().filter(reachableNodes::contains).count()
+        > (remainingNodes.size() + 1) / 2;
   }
 
   private static int getRaftGroup(LossAssessment.Group group) {

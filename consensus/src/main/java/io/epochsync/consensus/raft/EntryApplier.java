@@ -2,6 +2,7 @@ package io.epochsync.consensus.raft;
 
 import io.epochsync.consensus.ReplicatedStateMachine;
 import io.epochsync.consensus.ReplicatedStateMachine.ApplyUrgency;
+import io.epochsync.consensus.UnavailableException;
 import io.epochsync.consensus.log.Entry;
 import io.epochsync.consensus.log.GroupLog;
 import io.epochsync.consensus.log.WriteAheadLog;
@@ -10,7 +11,9 @@ import io.epochsync.consensus.runtime.FailureLog;
 import io.epochsync.consensus.runtime.Futures;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /**
  * Feeds a state machine with the entries that are committed and on this node's disk, in order. It
@@ -220,6 +223,41 @@ final class EntryApplier {
     }
     appliedIndex = index;
     listener.onApplied(index, result);
+  }
+
+  /** Searches the unapplied proposals after {@code previousIndex}, up to {@code maxIndex}. */
+  CompletableFuture<Boolean> searchEntries(
+      long previousIndex, long maxIndex, Predicate<byte[]> predicate) {
+    long firstIndex = Math.max(previousIndex, Math.max(appliedIndex, log.getBaseIndex())) + 1;
+    long limit = Math.min(maxIndex, log.getLastIndex());
+    if (firstIndex > limit) {
+      return CompletableFuture.completedFuture(false);
+    }
+    long lastIndex = log.findBatchEnd(firstIndex, limit, READ_BYTES);
+    CompletableFuture<List<Entry>> batch =
+        log.isCached(firstIndex)
+            ? CompletableFuture.completedFuture(log.getCachedEntries(firstIndex, lastIndex))
+            : log.readEntries(firstIndex, lastIndex);
+    CompletableFuture<Boolean> result = new CompletableFuture<>();
+    Futures.continueOnLoop(
+        loop,
+        batch.thenApply(
+            entries ->
+                entries.stream()
+                    .anyMatch(
+                        entry ->
+                            entry.kind() == Entry.Kind.COMMAND && predicate.test(entry.payload()))),
+        isFound -> {
+          if (isFound) {
+            result.complete(true);
+          } else {
+            Futures.forwardResult(loop, searchEntries(lastIndex, maxIndex, predicate), result);
+          }
+        },
+        _ ->
+            result.completeExceptionally(
+                new UnavailableException("the log cannot be searched from index " + firstIndex)));
+    return result;
   }
 
   private void readEntries(long firstIndex, long lastIndex) {

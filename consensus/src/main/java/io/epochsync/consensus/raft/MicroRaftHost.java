@@ -100,7 +100,7 @@ final class MicroRaftHost implements RaftHost {
         wal.getSyncMillis(),
         wal.isDiskFull(),
         wal.isDiskExhausted(),
-        replicas.values().stream().anyMatch(MicroRaftHost::isReplaying));
+        replicas.values().stream().anyMatch(Replica::isReplaying));
   }
 
   @Override
@@ -116,13 +116,6 @@ final class MicroRaftHost implements RaftHost {
   @Override
   public boolean isMissingEntries() {
     return wal.isMissingEntries();
-  }
-
-  private static boolean isReplaying(Replica replica) {
-    GroupLog log = replica.getLog();
-    return !replica.isStopped()
-        && replica.getAppliedIndex() < log.getCommitIndex()
-        && !log.isCached(replica.getAppliedIndex() + 1);
   }
 
   @Override

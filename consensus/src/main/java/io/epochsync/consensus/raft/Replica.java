@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -137,6 +138,20 @@ final class Replica implements RaftReplica, EntryApplier.Listener {
   @Override
   public boolean hasLostMajority() {
     return hasLostMajority;
+  }
+
+  @Override
+  public CompletableFuture<Boolean> searchUnappliedEntries(Predicate<byte[]> predicate) {
+    return isReplaying()
+        ? Failures.createUnavailable("group " + log.getGroup() + " is replaying its log")
+        : applier.searchEntries(0, log.getLastIndex(), predicate);
+  }
+
+  /** Returns whether committed entries are still to be applied from the log's files. */
+  boolean isReplaying() {
+    return !isStopped()
+        && getAppliedIndex() < log.getCommitIndex()
+        && !log.isCached(getAppliedIndex() + 1);
   }
 
   @Override

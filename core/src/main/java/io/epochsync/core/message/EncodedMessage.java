@@ -6,6 +6,13 @@ import io.epochsync.protocol.ByteWriter;
  * The encoding of a {@link Message}: {@code head} and then {@code tail}, which others can share.
  */
 public record EncodedMessage(byte[] head, SharedTail tail) {
+  /** Returns the only {@link Outbox} fragment of {@code message}, which must be short. */
+  public static byte[] encodeFragment(Message message) {
+    EncodedMessage encoded =
+        new EncodedMessage(Message.CODEC.encode(message), new SharedTail(new byte[0]));
+    return encoded.createFragment(0, encoded.getLength());
+  }
+
   int getLength() {
     return head.length + tail.bytes.length;
   }

@@ -53,7 +53,9 @@ public final class ApiRoutes {
     }
     long timeoutMillis =
         route.isAdminChange() ? CLUSTER_CHANGE_CHECK_MILLIS : CLUSTER_READ_CHECK_MILLIS;
-    return route.withUserCheck(user -> services.operatorCheck().apply(user, timeoutMillis));
+    boolean needsController = route.isAdminChange() && !route.segments().contains("declare-lost");
+    return route.withUserCheck(
+        user -> services.operatorCheck().authorizeOperator(user, timeoutMillis, needsController));
   }
 
   /** The controller stores the keys of cluster calls, which must work without the partitions. */

@@ -10,7 +10,6 @@ import io.epochsync.cluster.api.SyncService;
 import io.epochsync.protocol.ApiException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiFunction;
 import java.util.function.Supplier;
 
 /**
@@ -27,6 +26,12 @@ public record Services(
     Supplier<HeldWriteService> heldWrites,
     Supplier<ExportService> export,
     Supplier<ClusterService> cluster,
-    BiFunction<String, Long, CompletableFuture<Void>> operatorCheck,
+    OperatorCheck operatorCheck,
     Supplier<Readiness> readiness,
-    Supplier<List<String>> nodeUrls) {}
+    Supplier<List<String>> nodeUrls) {
+  /** See {@link AdminService#authorizeOperator}. */
+  public interface OperatorCheck {
+    CompletableFuture<Void> authorizeOperator(
+        String user, long timeoutMillis, boolean needsController);
+  }
+}

@@ -60,7 +60,7 @@ class ApiTest {
             Assertions::fail,
             Assertions::fail,
             Assertions::fail,
-            (_, _) -> Assertions.fail(),
+            (_, _, _) -> Assertions.fail(),
             Assertions::fail,
             Assertions::fail);
     List<Route> routes =

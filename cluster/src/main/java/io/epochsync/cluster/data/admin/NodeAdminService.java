@@ -174,8 +174,10 @@ public final class NodeAdminService implements AdminService {
   }
 
   @Override
-  public CompletableFuture<Void> authorizeOperator(String user, long timeoutMillis) {
-    return ApiCalls.runOnLoop(loop, () -> suspensions.authorizeOperator(user, timeoutMillis));
+  public CompletableFuture<Void> authorizeOperator(
+      String user, long timeoutMillis, boolean needsController) {
+    return ApiCalls.runOnLoop(
+        loop, () -> suspensions.authorizeOperator(user, timeoutMillis, needsController));
   }
 
   @Override

@@ -91,7 +91,8 @@ public final class SuspensionFence {
    * As {@link #authorizeUser}, but the replicas that can be reached decide if the directory fails
    * or does not answer within {@code timeoutMillis}.
    */
-  public CompletableFuture<Void> authorizeOperator(String user, long timeoutMillis) {
+  public CompletableFuture<Void> authorizeOperator(
+      String user, long timeoutMillis, boolean needsController) {
     CompletableFuture<Void> lookup = new CompletableFuture<>();
     EventLoop.Timer timeout =
         loop.schedule(
@@ -106,7 +107,8 @@ public final class SuspensionFence {
             failure ->
                 ApiCalls.toApiException(failure).getCode() == ErrorCode.FORBIDDEN
                     ? CompletableFuture.failedFuture(failure)
-                    : poll.findSuspension(user)
+                    : (needsController ? view.synchronize() : CompletableFuture.allOf())
+                        .thenCompose(_ -> poll.findSuspension(user))
                         .thenAccept(isSuspended -> requireNotSuspended(user, isSuspended)));
   }
 

@@ -5,11 +5,19 @@ import io.epochsync.cluster.RpcTypes;
 import io.epochsync.cluster.data.replica.PartitionReplica;
 import io.epochsync.cluster.data.routing.Directories;
 import io.epochsync.consensus.PeerRpc;
+import io.epochsync.consensus.RaftGroup;
 import io.epochsync.consensus.UnavailableException;
 import io.epochsync.consensus.runtime.Futures;
+import io.epochsync.core.command.Command;
+import io.epochsync.core.command.LogEntry;
+import io.epochsync.core.directory.AccessOperation;
 import io.epochsync.core.directory.Directory;
+import io.epochsync.core.directory.Target;
+import io.epochsync.core.message.EncodedMessage;
+import io.epochsync.core.message.Message;
 import io.epochsync.core.model.PartitionTable;
 import io.epochsync.core.model.RecordCodec;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -67,15 +75,54 @@ public record SuspensionPoll(
     return Futures.callAll(
             List.copyOf(replicas.values()),
             replica ->
-                CompletableFuture.completedFuture(replica.loader)
+                CompletableFuture.completedFuture(replica)
+                    .thenCompose(_ -> searchLog(replica, user))
                     .thenCompose(
-                        loader ->
-                            loader.runQuery(
-                                state ->
-                                    isSuspended(replica.partition, state.getDirectory(), user)))
+                        isLogged ->
+                            isLogged
+                                ? CompletableFuture.completedFuture(true)
+                                : replica.loader.runQuery(
+                                    state ->
+                                        isSuspended(replica.partition, state.getDirectory(), user)))
                     .thenApply(isSuspended -> isSuspended ? Answer.SUSPENDED : Answer.ACTIVE)
                     .exceptionally(_ -> Answer.UNKNOWN))
         .thenApply(answers -> mergeAnswers(answers.stream()));
+  }
+
+  /**
+   * A restarted replica applies only the entries up to its saved commit index until it has a
+   * leader, so an acknowledged suspension can be among the others.
+   */
+  private static CompletableFuture<Boolean> searchLog(PartitionReplica replica, String user) {
+    if (replica.getLeaderNode() != RaftGroup.NO_LEADER) {
+      return CompletableFuture.completedFuture(false);
+    }
+    return replica
+        .getGroup()
+        .searchUnappliedEntries(
+            payload ->
+                payload.length > 0
+                    && LogEntry.decode(payload).commands().stream()
+                        .anyMatch(command -> suspendsUser(command, user)));
+  }
+
+  private static boolean suspendsUser(Command command, String user) {
+    return switch (command) {
+      case Command.SubmitCall call -> suspendsUser(call.submit(), user);
+      case Command.Submit submit ->
+          submit.target().equals(Target.ofUser(user))
+              && submit
+                  .request()
+                  .operation()
+                  .getOriginal()
+                  .equals(new AccessOperation.SetSuspension(true));
+      case Command.DecidedDelivery decided -> suspendsUser(decided.deliver(), user);
+      case Command.Deliver deliver -> {
+        byte[] expected = EncodedMessage.encodeFragment(new Message.SetSuspension(user, true));
+        yield deliver.fragments().stream().anyMatch(fragment -> Arrays.equals(fragment, expected));
+      }
+      default -> false;
+    };
   }
 
   private static Answer mergeAnswers(Stream<Answer> answers) {
