@@ -93,6 +93,29 @@ async function syncWithUptime(context, clock) {
   return { client, reopenClient };
 }
 
+it('reads the uptime as often for many teams as for one', async (context) => {
+  const countReads = async (teamCount) => {
+    const teams = Array.from({ length: teamCount }, (_, index) => ({
+      team: `team-${index}`,
+      replicas: [],
+    }));
+    const store = await openSqliteStore(':memory:');
+    const readBootTime = context.mock.method(store, 'readBootTime');
+    const pull = () => createPageResponse(encodePage({ cursor: 'head' }));
+    const client = await openClient(
+      context,
+      { teams: () => Response.json({ teams }), pull },
+      { store },
+    );
+    await client.sync();
+    readBootTime.mock.resetCalls();
+    await client.listPatients();
+    return readBootTime.mock.callCount();
+  };
+
+  assert.equal(await countReads(20), await countReads(1));
+});
+
 for (const isClosed of [false, true]) {
   it(`counts the time ${isClosed ? 'closed' : 'asleep'} over which the clock is set back`, async (context) => {
     const clock = createClock();

@@ -138,14 +138,12 @@ export class LocalState {
 
   /** Returns the teams that synced within `maxOfflineDurationMillis`. */
   listVisibleTeams(): TeamReplica[] {
-    return [...this.replica.teams.values()].filter((team) => this.isVisible(team));
+    return this.listSyncedTeams(false);
   }
 
   /** Returns the IDs of the teams that only the clock hides so far. */
   listExpiredTeams(): string[] {
-    return [...this.replica.teams.values()]
-      .filter((team) => team.header.lastSyncMillis !== 0 && !this.isVisible(team))
-      .map(({ id }) => id);
+    return this.listSyncedTeams(true).map(({ id }) => id);
   }
 
   /** Returns the sorted IDs of the patients of `teams`, with those that this device is creating. */
@@ -346,8 +344,13 @@ export class LocalState {
     this.batch.erasesData = true;
   }
 
-  private isVisible({ header: { lastSyncMillis } }: TeamReplica): boolean {
-    return lastSyncMillis !== 0 && !this.clock.hasExpired(lastSyncMillis);
+  /** Reads the clock once, because that can need a system call. */
+  private listSyncedTeams(isExpired: boolean): TeamReplica[] {
+    const minSyncMillis = this.clock.getMinSyncMillis();
+    return [...this.replica.teams.values()].filter(
+      ({ header: { lastSyncMillis } }) =>
+        lastSyncMillis !== 0 && lastSyncMillis < minSyncMillis === isExpired,
+    );
   }
 
   private getVisibleTeamIds(): Set<string> {

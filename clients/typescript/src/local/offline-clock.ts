@@ -90,8 +90,9 @@ export class OfflineClock {
     return timeMillis;
   }
 
-  hasExpired(lastSyncMillis: number): boolean {
-    return this.getTimeMillis() - lastSyncMillis > this.policy.maxOfflineDurationMillis;
+  /** Returns the time before which a team's last sync has expired. */
+  getMinSyncMillis(): number {
+    return this.getTimeMillis() - this.policy.maxOfflineDurationMillis;
   }
 
   /** Returns whether a stream must be requested again, because only its request counts as a sync. */
