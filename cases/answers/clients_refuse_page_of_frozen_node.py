@@ -3,8 +3,9 @@
 import os
 import signal
 import time
+import urllib.request
 
-from checks import assert_true, log_message, run_scenarios, wait_until
+from checks import assert_equal, assert_true, log_message, run_scenarios, wait_until
 from cluster import BASE_PORT, Cluster, create_mutation
 from device import Device
 from radio_relay import MARKER, RELAY_ADDRESS, Relay, enter_network_namespace, get_watchdog_pid
@@ -26,6 +27,14 @@ def check_late_page_without_revoke():
     relay.release_time = time.monotonic() + 3
     cluster.push_until_final(token, [create_mutation(PATIENT, "visit", {"note": "delayed"})])
     assert_true(wait_until(lambda: len(list_kinds_with_text("delayed")) == 2, 60), "a client has lost the late page")
+
+
+def check_page_of_other_client():
+    headers = {"Authorization": "Bearer " + token, "Accept": "application/vnd.epochsync.pages.v2"}
+    with urllib.request.urlopen(
+        urllib.request.Request(f"{cluster.get_url(0)}/v1/teams/{TEAM}/pull", b"{}", headers)
+    ) as response:
+        assert_equal(response.read()[-1], 0, "the last byte, which is hasMore without a lease end")
 
 
 def complete_dropped_pages():
@@ -85,6 +94,7 @@ with Cluster("400m", partition_count=2) as cluster, Device("java") as java_devic
     run_scenarios(
         {
             "control: a late page without a revoke": check_late_page_without_revoke,
+            "control: another client gets no lease end": check_page_of_other_client,
             "the node and its watchdog are frozen": check_late_page_after_revoke,
         }
     )
