@@ -321,3 +321,20 @@ for (const [status, body] of [
     assert.equal(await client.getPatient(PATIENT), undefined);
   });
 }
+
+it('gets its removals if a browser hides the refusal of its token', async (context) => {
+  globalThis.crossOriginIsolated = false;
+  context.after(() => delete globalThis.crossOriginIsolated);
+  const handlers = {};
+  const client = await openClient(context, handlers, { retryTimeoutMillis: 1 });
+  await client.sync();
+  const removal = encodePage({ cursor: 'removed', removedPatients: [PATIENT] });
+  Object.assign(handlers, {
+    pull: () => Promise.reject(new TypeError('Failed to fetch')),
+    tokenless: () => createPageResponse(removal),
+  });
+
+  await assert.rejects(client.sync(), { name: 'NetworkError' });
+
+  assert.equal(await client.getPatient(PATIENT), undefined);
+});

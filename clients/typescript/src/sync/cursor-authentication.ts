@@ -13,11 +13,13 @@ const REMOVAL_PAGE_BYTES = 16 << 10;
  * Pulls and applies the removals of `team` without a token, until there are no more.
  *
  * @param mayHaveToken whether other requests can still replay the writes of a revoked device
+ * @param baseUrl replaces the node that the route would select
  */
 export async function pullRemovals(
   attempt: Attempt,
   team: string,
   mayHaveToken = false,
+  baseUrl?: string,
 ): Promise<void> {
   for (let previousCursor; ;) {
     const { cursor, requestMillis, user, device } = await attempt.database.read((state) => ({
@@ -29,7 +31,7 @@ export async function pullRemovals(
       return;
     }
     const pullAfter = (start: string): AsyncGenerator<Page[]> =>
-      readRemovalPage(attempt, team, start, { user, device });
+      readRemovalPage(attempt, team, start, { user, device }, baseUrl);
     const writer = new PageWriter(attempt, team, cursor, requestMillis, []);
     for await (const results of writer.storeBatches(pullAfter(cursor), pullAfter)) {
       if (
@@ -54,8 +56,9 @@ async function* readRemovalPage(
   team: string,
   cursor: string,
   identity: Identity,
+  baseUrl: string | undefined,
 ): AsyncGenerator<Page[]> {
-  const page = await requestRemovals(attempt, team, cursor, identity);
+  const page = await requestRemovals(attempt, team, cursor, identity, baseUrl);
   if (page) {
     // With hasMore, the page neither extends the offline duration nor counts as current.
     yield [{ ...page, hasMore: true }];
@@ -104,10 +107,11 @@ async function requestRemovals(
   team: string,
   cursor: string,
   identity: Identity,
+  baseUrl?: string,
 ): Promise<Page | undefined> {
   try {
     const request = { cursor, maxBytes: REMOVAL_PAGE_BYTES, ...identity };
-    return await requestPage(attempt, team, request, null);
+    return await requestPage(attempt, team, request, null, baseUrl);
   } catch (error) {
     if (isUnauthenticated(error)) {
       return undefined;
@@ -121,9 +125,10 @@ async function requestPage(
   team: string,
   request: { cursor: string; maxBytes: number } & Partial<Identity>,
   token: string | null,
+  baseUrl = route.selectBaseUrl(),
 ): Promise<Page> {
   const body = { ...request, follow: false };
-  for await (const [page] of transport.pull(route.selectBaseUrl(), team, body, token)) {
+  for await (const [page] of transport.pull(baseUrl, team, body, token)) {
     if (page) {
       return page;
     }

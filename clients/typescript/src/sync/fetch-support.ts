@@ -1,5 +1,6 @@
 // The differences between the standard `fetch` and React Native's, which is built on XMLHttpRequest
 // and resolves only when the whole response has arrived.
+import { NetworkError } from '../errors.js';
 
 export type BodyReader = Pick<ReadableStreamDefaultReader<Uint8Array>, 'read' | 'cancel'>;
 
@@ -29,4 +30,14 @@ export function createBodyReader(response: Response): BodyReader | undefined {
     },
     cancel: () => Promise.resolve(),
   };
+}
+
+/** Returns whether `error` can be a refusal whose status a browser hides, because it has no CORS headers. */
+export function canBeHiddenRefusal(error: unknown): boolean {
+  return (
+    'crossOriginIsolated' in globalThis &&
+    error instanceof NetworkError &&
+    error.cause !== undefined &&
+    !error.isResponseTruncated
+  );
 }

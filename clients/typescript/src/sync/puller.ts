@@ -4,6 +4,7 @@ import type { Page } from '../protocol/events.js';
 import { SlowPageError } from '../protocol/page-reader.js';
 import type { Attempt } from './attempt.js';
 import { pullRemovals } from './cursor-authentication.js';
+import { canBeHiddenRefusal } from './fetch-support.js';
 import { LatePage } from './late-page.js';
 import { PageWriter } from './page-writer.js';
 import { SizeLimit, SLOW_LINK_PAGE_BYTES } from './size-limit.js';
@@ -214,9 +215,11 @@ export async function pullTeam(
       pull.isRegistered = isErasurePending;
       return isErasurePending ? await getRemovalOutcome(attempt) : 'removed';
     }
-    if (canDependOnToken(error) && requestCursor !== null) {
-      transport.isTokenRefused = true;
-      await pullRemovals(attempt, team);
+    const isRefused = canDependOnToken(error);
+    if ((isRefused || canBeHiddenRefusal(error)) && requestCursor !== null) {
+      transport.isTokenRefused ||= isRefused;
+      // The route records a failure for its latest node, so a network error selects no other.
+      await pullRemovals(attempt, team, !isRefused, isRefused ? undefined : route.getBaseUrl());
       if (await database.read(({ replica }) => !replica.teams.has(team))) {
         return 'removed';
       }

@@ -52,6 +52,11 @@ export class Route {
     return (this.baseUrl = this.topology.sortByHealth(candidates)[0] ?? '');
   }
 
+  /** Returns the node of the latest request. */
+  getBaseUrl(): string {
+    return this.baseUrl;
+  }
+
   /** Returns whether a stream that is open at a follower should be opened at the leader instead. */
   shouldMoveToLeader(): boolean {
     const replicas = this.topology.getReplicas(this.team);

@@ -88,6 +88,10 @@ final class Exchange {
     try {
       if (isMalformed) {
         isKeepAlive = false;
+        if (message instanceof HttpRequest) {
+          // The Origin can follow an oversized token, and a browser must see this status.
+          corsHeaders = Cors.ANY_ORIGIN_HEADERS;
+        }
         throw HttpSyntax.createRefusal(message.decoderResult().cause());
       }
       if (message instanceof HttpRequest head) {

@@ -192,6 +192,13 @@ class HttpServerTest {
   }
 
   @Test
+  void browserCanReadTheRefusalOfOversizedHeaders() throws Exception {
+    client.sendHead(
+        "POST /echo", "Padding: " + "x".repeat(20_000), "Origin: https://node-1.example");
+    assertThat(client.readReply().head()).contains("413", "access-control-allow-origin: *");
+  }
+
+  @Test
   void allowsTheConsoleOfAnotherNode() throws Exception {
     client.sendHead("OPTIONS /echo", "Origin: https://node-1.example");
     assertThat(client.readReply().head())
