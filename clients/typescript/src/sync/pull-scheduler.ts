@@ -12,7 +12,7 @@ import type { TaskRunner } from './task-runner.js';
 
 // A browser opens 6 connections to one origin. Streams and polls leave one of them for pushes and removals.
 const MAX_STREAM_COUNT = 3;
-const MAX_PULL_COUNT = 5;
+export const MAX_PULL_COUNT = 5;
 /** The streams that the clients in all tabs together keep open at one node. */
 const MAX_BROWSER_STREAM_COUNT = 4;
 /** The page size of a pull that is made for its removals. */
@@ -208,7 +208,10 @@ export class PullScheduler {
   }
 
   private sendPull(attempt: Attempt, request: PullRequest): Promise<PullOutcome> {
-    return pullTeam(attempt, request, this.context.getTeamState(request.team).pull);
+    const { team } = request;
+    return this.context.pullOrder.runRequest(team, attempt.transport, () =>
+      pullTeam(attempt, request, this.context.getTeamState(team).pull),
+    );
   }
 
   getPollIntervalMillis(teamCount = this.teams.size): number {

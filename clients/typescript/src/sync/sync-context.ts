@@ -4,6 +4,7 @@ import type { LocalDatabase } from '../local/local-database.js';
 import { hasBodyStream } from './fetch-support.js';
 import { PullState } from './puller.js';
 import { PushState } from './pusher.js';
+import { RequestOrder } from './request-order.js';
 import { createStatusSizeLimit } from './status-check.js';
 import { TokenSource } from './token-source.js';
 import { Topology } from './topology.js';
@@ -19,6 +20,8 @@ export class SyncContext {
   readonly tokens: TokenSource;
   readonly topology: Topology;
   readonly statusSize = createStatusSizeLimit();
+  readonly pullOrder = new RequestOrder();
+  readonly pushOrder = new RequestOrder();
   /** Whether the latest request was answered by an open cluster. */
   isConnected = false;
   /** Whether `fetch` streams. Each response corrects it, because an application can replace `fetch`. */

@@ -3,8 +3,9 @@ import { isRemoval } from '../protocol/events.js';
 import { KeyedMutex, Semaphore } from '../semaphore.js';
 import type { AttemptOutcome } from './attempt.js';
 import { proveOwner } from './cursor-authentication.js';
-import { PullScheduler } from './pull-scheduler.js';
+import { MAX_PULL_COUNT, PullScheduler } from './pull-scheduler.js';
 import { listPushGroups, pushMutations } from './pusher.js';
+import type { PushGroup } from './pusher.js';
 import { StatusCheck } from './status-check.js';
 import type { SyncContext } from './sync-context.js';
 import { TaskRunner } from './task-runner.js';
@@ -159,16 +160,22 @@ export class SyncSession {
     const registeredTeams = (await database.isErasurePending())
       ? []
       : this.context.listRegisteredTeams();
-    [...storedTeams, ...topology.listTeams(), ...registeredTeams]
-      .sort()
-      .forEach((team) => this.pulls.startPull(team));
+    const teams = [
+      ...new Set([...storedTeams, ...topology.listTeams(), ...registeredTeams]),
+    ].sort();
+    (this.isFollowing
+      ? teams
+      : this.context.pullOrder.sortTasks(teams, MAX_PULL_COUNT, (team) => team)
+    ).forEach((team) => this.pulls.startPull(team));
   }
 
   /** @param skipsRunningTasks whether a task that waits for a quota keeps its delay */
   private async startPushes(runner: TaskRunner, skipsRunningTasks = false): Promise<void> {
-    for (const group of await this.context.database.read(({ queue }) => listPushGroups(queue))) {
+    const { database, pushOrder } = this.context;
+    const groups = await database.read(({ queue }) => listPushGroups(queue));
+    for (const group of pushOrder.sortTasks(groups, MAX_PUSH_COUNT, getPushTaskName)) {
       const { team, isLarge } = group;
-      const name = `push/${isLarge ? 'large' : 'small'}/${team ?? ''}`;
+      const name = getPushTaskName(group);
       if (skipsRunningTasks && runner.isRunning(name)) {
         continue;
       }
@@ -179,11 +186,13 @@ export class SyncSession {
         try {
           outcome = await this.pushGroupMutex.runExclusive(name, () =>
             this.pushConnections.runWithPermit(() =>
-              pushMutations(
-                attempt,
-                group,
-                isLarge ? largePush : push,
-                this.context.config.conflictRules,
+              pushOrder.runRequest(name, attempt.transport, () =>
+                pushMutations(
+                  attempt,
+                  group,
+                  isLarge ? largePush : push,
+                  this.context.config.conflictRules,
+                ),
               ),
             ),
           );
@@ -211,4 +220,8 @@ export class SyncSession {
       canDependOnToken,
     );
   }
+}
+
+function getPushTaskName({ team, isLarge }: PushGroup): string {
+  return `push/${isLarge ? 'large' : 'small'}/${team ?? ''}`;
 }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.Collectors;
 
 /**
@@ -56,6 +57,16 @@ final class ConnectionScheduler {
     }
   }
 
+  /**
+   * Gives the {@code loops} of a new process a random order. In a fixed one, processes that each
+   * have only a short sync would never reach the last teams.
+   */
+  static void shuffleLoops(Collection<? extends RequestLoop> loops, Random random) {
+    if (loops.size() > Math.min(MAX_PULLS, MAX_PUSHES)) {
+      loops.forEach(loop -> loop.startRank = random.nextInt());
+    }
+  }
+
   static void startPushes(Collection<TeamUploader> uploaders) {
     startOldestFirst(uploaders, MAX_PUSHES);
   }
@@ -64,7 +75,10 @@ final class ConnectionScheduler {
     long openCount = loops.stream().filter(RequestLoop::hasOpenRequest).count();
     List<RequestLoop> idleLoops = new ArrayList<>(loops);
     idleLoops.removeIf(loop -> !loop.isIdle());
-    idleLoops.sort(Comparator.comparingLong(loop -> loop.requestMillis));
+    idleLoops.sort(
+        Comparator.<RequestLoop, Boolean>comparing(loop -> !loop.hasPriority)
+            .thenComparingLong(loop -> loop.requestMillis)
+            .thenComparingInt(loop -> loop.startRank));
     for (RequestLoop loop : idleLoops) {
       if (openCount >= maxOpenCount) {
         return;

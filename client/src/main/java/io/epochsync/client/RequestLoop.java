@@ -67,6 +67,17 @@ abstract class RequestLoop {
   /** The monotonic time at which the latest request was sent. */
   long requestMillis = Long.MIN_VALUE;
 
+  /** Orders the loops that wait for a connection and have the same {@link #requestMillis}. */
+  int startRank;
+
+  /**
+   * Whether the end of a sync has cancelled the latest request, so that the next one starts first.
+   * That does not repeat, because a request can outlast any sync.
+   */
+  boolean hasPriority;
+
+  private boolean hadPriority;
+
   /** The history that the latest request has named. */
   @Nullable String sentHistory;
 
@@ -131,7 +142,8 @@ abstract class RequestLoop {
 
   /** Returns how long the open request may receive nothing. */
   long getTimeoutMillis() {
-    return context.config.requestTimeout().toMillis();
+    // The time for an upload is added to it.
+    return Math.min(context.config.requestTimeout().toMillis(), Long.MAX_VALUE / 2);
   }
 
   final boolean hasOpenRequest() {
@@ -185,6 +197,7 @@ abstract class RequestLoop {
   final void cancelAndReduceSize() {
     if (hasOpenRequest() && !isWaitingForEvents()) {
       reduceSize();
+      hasPriority = !hadPriority;
     }
     cancel();
   }
@@ -205,6 +218,8 @@ abstract class RequestLoop {
   private void startExchange(String path, String accept, byte @Nullable [] body, boolean hasToken) {
     requestGeneration = context.generation;
     requestMillis = context.getMonotonicMillis();
+    hadPriority = hasPriority;
+    hasPriority = false;
     sentHistory = getHistory();
     int bufferedBytes = body == null ? 0 : Math.min(body.length, MAX_BUFFERED_UPLOAD_BYTES);
     Exchange started =

@@ -97,6 +97,8 @@ final class SyncEngine implements RequestLoop.Observer {
     context.store.getWrites().listWrites().stream()
         .filter(LocalWrite::isQueued)
         .forEach(this::addUpload);
+    ConnectionScheduler.shuffleLoops(pullers.values(), context.runtime.random());
+    ConnectionScheduler.shuffleLoops(uploaders.values(), context.runtime.random());
   }
 
   /** Adds {@code write} to the uploader that has the patient's other writes, or to its team's. */

@@ -131,6 +131,48 @@ final class ManyTeamsTest extends ScriptedClientTest {
   }
 
   @Test
+  void pullsThatASyncHasCancelledAreFirstInTheNextOne() {
+    var unused = client.sync(Duration.ofSeconds(1));
+    listManyTeams();
+    for (int index = 0; index < TEAM_COUNT + 1 - 4; index++) {
+      scheduler.advance(1);
+      transport.listOpen(ANY_PULL).get(0).respond(createPage("next"));
+    }
+    List<String> cancelledTeams = listPulledTeams();
+    scheduler.advance(1000);
+
+    unused = client.sync(Duration.ofSeconds(1));
+    assertThat(listPulledTeams()).hasSize(4).isEqualTo(cancelledTeams);
+    scheduler.advance(1000);
+
+    unused = client.sync(Duration.ofSeconds(1));
+    assertThat(listPulledTeams()).hasSize(4).doesNotContainAnyElementsOf(cancelledTeams);
+  }
+
+  private List<String> listPulledTeams() {
+    return transport.listOpen(ANY_PULL).stream().map(ManyTeamsTest::getTeam).sorted().toList();
+  }
+
+  @Test
+  void shortSyncsOfNewProcessesReachEveryTeam() {
+    CompletableFuture<Void> sync = client.sync(Duration.ofMinutes(1));
+    listManyTeams();
+    answerPolls(team -> createState(team, 1));
+    assertSucceeded(sync);
+
+    Set<String> pulledTeams = new HashSet<>();
+    for (int restartCount = 0; restartCount < 200; restartCount++) {
+      client.close();
+      openClient();
+      var unused = client.sync(Duration.ofSeconds(1));
+      listManyTeams();
+      transport.listOpen(ANY_PULL).forEach(pull -> pulledTeams.add(getTeam(pull)));
+    }
+
+    assertThat(pulledTeams).hasSize(TEAM_COUNT + 1);
+  }
+
+  @Test
   void pushesToFourTeamsAtOnce() {
     for (int index = 0; index < TEAM_COUNT; index++) {
       client.write(

@@ -33,6 +33,16 @@ final class RequestFailureTest extends ScriptedClientTest {
   }
 
   @Test
+  void maximalRequestTimeoutDoesNotOverflow() {
+    client.close();
+    config = config.withRequestTimeout(Duration.ofMillis(Long.MAX_VALUE));
+    openClient();
+    CompletableFuture<Void> sync = startSync();
+    transport.getOpen(PULL).respond(createPage("c1"));
+    assertSucceeded(sync);
+  }
+
+  @Test
   void refusedWriteBlocksOnlyItsOwnPatient() {
     String refusedKey = writeNote("p1", 1000);
     String laterKey = writePulse(72);
