@@ -6,6 +6,7 @@ import io.epochsync.cluster.api.ResponseChannel;
 import io.epochsync.cluster.api.SyncService;
 import io.epochsync.cluster.api.SyncService.WriteQuery;
 import io.epochsync.cluster.api.WriteCost;
+import io.epochsync.core.partition.WriteStatus;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ErrorCode;
 import io.epochsync.protocol.Frame;
@@ -29,6 +30,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /** The calls of tablets. */
 final class SyncRoutes {
@@ -135,10 +137,29 @@ final class SyncRoutes {
     return service
         .get()
         .readWriteStatuses(request.getCaller(), writes)
-        .thenCombine(
-            service.get().listAccessiblePatients(request.getCaller(), writes),
-            (statuses, patients) ->
-                Response.createJson(() -> Push.encodeStatuses(keys, statuses, patients)));
+        .thenCompose(
+            statuses ->
+                service
+                    .get()
+                    .listAccessiblePatients(
+                        request.getCaller(), selectAnsweredWrites(writes, statuses))
+                    .thenApply(
+                        patients ->
+                            Response.createJson(
+                                () -> Push.encodeStatuses(keys, statuses, patients))));
+  }
+
+  /** Leaves out the writes with {@code retry}, whose directory can be unreachable. */
+  private static List<WriteQuery> selectAnsweredWrites(
+      List<WriteQuery> writes, List<WriteStatus> statuses) {
+    return IntStream.range(0, writes.size())
+        .filter(
+            index -> {
+              MutationResult result = statuses.get(index).result();
+              return result == null || result.status() != MutationResult.Status.RETRY;
+            })
+        .mapToObj(writes::get)
+        .toList();
   }
 
   private static WriteQuery parseWriteQuery(Parameters write) {

@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -89,28 +90,57 @@ final class PushRerouter {
     }
     long delayMillis = Math.min(MAX_REROUTE_DELAY_MILLIS, 4L * queues.getFirst().rerouteCount);
     queues.forEach(queue -> queue.rerouteCount++);
+    loop.schedule(delayMillis, () -> readAndRoute(job, queues));
+  }
+
+  /**
+   * Routes {@code queues} together. If their entries cannot all be read soon, those of each
+   * directory partition continue separately, so that an unreachable one stops no other.
+   */
+  private void readAndRoute(PushJob job, List<PatientQueue> queues) {
+    Map<Integer, List<PatientQueue>> groups =
+        queues.stream()
+            .collect(Collectors.groupingBy(queue -> directories.getPartition(queue.patient)));
+    if (groups.size() == 1) {
+      readAndRouteTogether(job, queues);
+      return;
+    }
+    CompletableFuture<Optional<Map<String, PatientEntry>>> read = new CompletableFuture<>();
+    EventLoop.Timer timer = loop.schedule(timeoutMillis / 4, () -> read.complete(Optional.empty()));
+    Futures.onComplete(
+        loop,
+        readEntries(queues),
+        patients -> read.complete(Optional.of(patients)),
+        _ -> read.complete(Optional.empty()));
+    job.continueWith(
+        queues,
+        read,
+        found -> {
+          timer.cancel();
+          found.ifPresentOrElse(
+              patients -> routeQueues(job, queues, patients),
+              () -> groups.values().forEach(group -> readAndRouteTogether(job, group)));
+        });
+  }
+
+  private void readAndRouteTogether(PushJob job, List<PatientQueue> queues) {
+    job.continueWith(queues, readEntries(queues), patients -> routeQueues(job, queues, patients));
+  }
+
+  private void routeQueues(
+      PushJob job, List<PatientQueue> queues, Map<String, PatientEntry> patients) {
     // The user is read second: the home holds a write only while the patient's assignment is the
     // one that was read first, so there was an instant at which the user had none of its teams.
-    loop.schedule(
-        delayMillis,
-        () ->
-            job.continueWith(
-                queues,
-                readEntries(queues),
-                patients ->
-                    job.continueWith(
-                        queues,
-                        job.caller.isAdministrator()
-                            ? completedFuture(UserEntry.EMPTY)
-                            : directories.readUser(job.caller),
-                        user ->
-                            job.dispatch(
-                                queues.stream()
-                                    .filter(
-                                        queue ->
-                                            selectRoute(
-                                                job, queue, patients.get(queue.patient), user))
-                                    .toList()))));
+    job.continueWith(
+        queues,
+        job.caller.isAdministrator()
+            ? completedFuture(UserEntry.EMPTY)
+            : directories.readUser(job.caller),
+        user ->
+            job.dispatch(
+                queues.stream()
+                    .filter(queue -> selectRoute(job, queue, patients.get(queue.patient), user))
+                    .toList()));
   }
 
   /** The first rerouting uses local entries, because a home checks every route again. */

@@ -29,6 +29,7 @@ import io.epochsync.protocol.MutationResult;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -71,6 +72,7 @@ public final class StatusJob {
   private final Caller caller;
   private final List<WriteQuery> writes;
   private final Map<String, List<Integer>> indexesByPatient = new LinkedHashMap<>();
+  private final Map<Integer, CompletableFuture<Void>> lastReadsByPartition = new HashMap<>();
   private final List<WriteStatus> statuses;
   private final long deadlineMillis;
 
@@ -103,39 +105,51 @@ public final class StatusJob {
   }
 
   CompletableFuture<List<WriteStatus>> run() {
+    CompletableFuture<UserEntry> user = directories.readUser(caller);
+    Collection<List<String>> groups =
+        indexesByPatient.keySet().stream()
+            .collect(Collectors.groupingBy(directories::getPartition))
+            .values();
+    return Futures.callAll(groups, patients -> readGroup(patients, user))
+        .thenCombine(user, (_, _) -> statuses);
+  }
+
+  /** If the directory of {@code patients} fails, only their statuses remain {@link #RETRY}. */
+  private CompletableFuture<?> readGroup(List<String> patients, CompletableFuture<UserEntry> user) {
     return directories
-        .readPatients(List.copyOf(indexesByPatient.keySet()))
-        .thenCombine(directories.readUser(caller), this::answerOrGroupPatients)
-        .thenCompose(groups -> Futures.callAll(groups, this::readSequentially))
-        .thenApply(_ -> statuses);
+        .readPatients(patients)
+        .thenCombine(
+            user,
+            (entries, userEntry) ->
+                Futures.callAll(
+                    patients, patient -> answerOrRead(patient, entries.get(patient), userEntry)))
+        .thenCompose(reads -> reads)
+        .exceptionally(
+            failure -> {
+              // The conversion logs an unexpected failure.
+              var _ = ApiCalls.toApiException(failure);
+              return List.of();
+            });
   }
 
-  /** Sets the statuses that the directories decide, and groups the other patients by partition. */
-  private Collection<List<String>> answerOrGroupPatients(
-      Map<String, PatientEntry> entries, UserEntry user) {
-    Map<Integer, List<String>> groups = new LinkedHashMap<>();
-    indexesByPatient.forEach(
-        (patient, indexes) -> {
-          PatientEntry entry = entries.get(patient);
-          if (entry == null || !WriteRoute.hasEverHadAccess(caller, entry, user)) {
-            indexes.forEach(index -> statuses.set(index, UNKNOWN));
-          } else if (entry.isPurged()) {
-            indexes.forEach(index -> statuses.set(index, PATIENT_PURGED));
-          } else {
-            groups
-                .computeIfAbsent(entry.assignment().home().partition(), _ -> new ArrayList<>())
-                .add(patient);
-          }
-        });
-    return groups.values();
-  }
-
-  private CompletableFuture<Void> readSequentially(List<String> patients) {
-    CompletableFuture<Void> reads = readPatient(patients.getFirst());
-    for (String patient : patients.subList(1, patients.size())) {
-      reads = reads.thenCompose(_ -> readPatient(patient));
+  /** Sets the statuses that the directories decide, or else queues a read at the patient's home. */
+  private CompletableFuture<Void> answerOrRead(
+      String patient, @Nullable PatientEntry entry, UserEntry user) {
+    List<Integer> indexes = Objects.requireNonNull(indexesByPatient.get(patient));
+    if (entry == null || !WriteRoute.hasEverHadAccess(caller, entry, user)) {
+      indexes.forEach(index -> statuses.set(index, UNKNOWN));
+    } else if (entry.isPurged()) {
+      indexes.forEach(index -> statuses.set(index, PATIENT_PURGED));
+    } else {
+      int partition = entry.assignment().home().partition();
+      CompletableFuture<Void> read =
+          lastReadsByPartition
+              .getOrDefault(partition, CompletableFuture.allOf())
+              .thenCompose(_ -> readPatient(patient));
+      lastReadsByPartition.put(partition, read);
+      return read;
     }
-    return reads;
+    return CompletableFuture.allOf();
   }
 
   /** After a failure or the deadline, the patient's statuses remain {@link #RETRY}. */
