@@ -20,16 +20,18 @@ final class LatePage {
   private static final int MAX_REMOVAL_COUNT = 256;
   private static final int MAX_REQUEST_COUNT = 4;
 
+  final Page page;
+
+  /** The generation of the request that {@link #page} answers. */
+  final long generation;
+
   /** Whether the open request is for the removals after this page, and has received them. */
   boolean hasReceivedRemovals;
 
-  private final Page page;
-  private final long generation;
   private final Set<String> patients = new HashSet<>();
   private boolean isInvalid;
   private int requestCount;
 
-  /** {@code generation} is that of the request which {@code page} answers. */
   LatePage(Page page, long generation) {
     this.page = page;
     this.generation = generation;
@@ -40,11 +42,6 @@ final class LatePage {
         patients.add(state.patient());
       }
     }
-  }
-
-  /** Returns the page, which makes its team current only in the generation of its request. */
-  Page getPage(long currentGeneration) {
-    return currentGeneration == generation ? page : new Page(page.events(), page.cursor(), true);
   }
 
   /** Counts a request for the removals, or returns false if the page must be pulled again. */

@@ -281,7 +281,7 @@ final class TeamPuller extends RequestLoop {
       return false;
     }
     isFollowStream = false;
-    String cursor = latePage.getPage(context.generation).cursor();
+    String cursor = latePage.page.cursor();
     sendPull(new PullRequest(team, cursor, false, LatePage.REMOVAL_PAGE_BYTES, 0, false), owner);
     return true;
   }
@@ -290,7 +290,9 @@ final class TeamPuller extends RequestLoop {
   private void finishLatePage(String baseUrl, LatePage confirmedPage) {
     latePage = null;
     if (!confirmedPage.isInvalid()) {
-      handlePage(confirmedPage.getPage(requestGeneration));
+      // The page makes the team current only as of its own request.
+      requestGeneration = confirmedPage.generation;
+      handlePage(confirmedPage.page);
       handleSuccess(baseUrl, new byte[0]);
     }
   }

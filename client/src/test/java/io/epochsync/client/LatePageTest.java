@@ -139,9 +139,32 @@ final class LatePageTest extends ScriptedClientTest {
     scheduler.advance(0);
     assertThat(getPulse()).isEqualTo("70");
     assertThat(second).isNotDone();
-    assertThat(transport.getOpen(PULL).getBody()).contains("\"c2\"", "isSinglePage");
+    assertThat(transport.getOpen(PULL).getBody()).contains("\"c2\"", "store");
     transport.getOpen(PULL).respond(createPage("c2"));
     assertSucceeded(second);
+  }
+
+  @Test
+  void latePageCompletesOnlyTheSyncsBeforeItsRequest() {
+    CompletableFuture<Void> first = startSync();
+    CompletableFuture<Void> second = startSync();
+    respondLate(CHANGE);
+    confirmPage();
+    assertSucceeded(first);
+    assertThat(second).isNotDone();
+    transport.getOpen(PULL).respond(createPage("c2"));
+    assertSucceeded(second);
+  }
+
+  @Test
+  void pullsSinglePagesFromLatePageToHead() {
+    startSync();
+    respondLate(new Page(CHANGE.events(), "c2", true));
+    confirmPage();
+    assertThat(transport.getOpen(PULL).getBody()).contains("isSinglePage");
+    transport.getOpen(PULL).respond(createPage("c3"));
+    startSync();
+    assertThat(transport.getOpen(PULL).getBody()).doesNotContain("isSinglePage");
   }
 
   @Test
