@@ -62,7 +62,7 @@ and the image would need an init process. The last gap would stay on hosts witho
 ## Late pages in the clients
 
 The clients refuse what the server cannot stop. A binary page with record data carries the end of its lease, counted from the arrival of the request. That also dates a page of a followed
-stream, and does not count the time in the server's queues. The clients of all releases ignore those bytes. A client counts from before the request left, on both of its clocks, so it errs towards "late". It stores a late page only after a pull
+stream, and does not count the time in the server's queues. The libraries of all releases accept those bytes, and no other client gets them, because a strict decoder could refuse them. A client counts from before the request left, on both of its clocks, so it errs towards "late". It stores a late page only after a pull
 with that page's cursor and no token has shown no removal of its data. That pull starts after the page has arrived, so it reports every removal that was acknowledged before the arrival.
 
 | Risk | Decision |

@@ -17,10 +17,10 @@ the list of 0.3.0's promises, and the text in quotation marks is from that list 
 ## Leaks and wrong answers
 
 - **J9, an undeclared restore serves purged data.** Fixed in part ([bug-undeclared-restore-serves-purged-data.md](bug-undeclared-restore-serves-purged-data.md), `RestoreApiTest`, `LostHistoryTest`, case `undeclared_restore_serves_purged_data`): files that were copied into a new directory or in place close the cluster before any tablet is served, and so does any signed lost cursor. Open for snapshots of block devices, until a tablet or backup that saw the lost history calls (expected failure `undetected_restore_serves_purged_data`). Such snapshots equal the disks after a power loss, so a fix needs state outside them or gives up D6, a promise of the manual.
-- **J10, a frozen node's kernel completes a page.** Fixed for a frozen node process ([bug-frozen-node-completes-page.md](bug-frozen-node-completes-page.md); case `frozen_node_completes_page`, `LeaseWatchdogTest`): a watchdog process resets each socket with unacknowledged record data when its lease ends, and I10 no longer exempts paused nodes. Open if the watchdog is frozen too, as in a paused container (expected failure `frozen_container_completes_page`).
+- **J10, a frozen node's kernel completes a page.** Fixed for a frozen node process ([bug-frozen-node-completes-page.md](bug-frozen-node-completes-page.md); case `frozen_node_completes_page`, `LeaseWatchdogTest`): a watchdog process resets each socket with unacknowledged record data when its lease ends, and I10 no longer exempts paused nodes. If the watchdog is frozen too, as in a paused container, it is fixed for both client libraries (case `clients_refuse_page_of_frozen_node`), and open for other HTTP clients (expected failure `frozen_container_completes_page`).
 - **J11, resumed memory snapshots.** Fixed ([bug-resumed-memory-hides-lost-cursors.md](bug-resumed-memory-hides-lost-cursors.md), `CursorRulesTest`, `ExportTest`, `RestoreApiTest`): a fingerprint of the log exposes a lost cursor, review or export cursor, whatever the clock.
 - **J12, a restore undoes later purges and revokes.** Impossible: a call that completed after the copy or the backup's last heartbeat is in no restored byte, so a history with it and one without it restore to the same cluster. R6 promises only that "no purge or revocation in the backup is undone". The cluster stays closed until the operator opens it, though nothing checks that the calls were repeated, and `backup audit` lists the archived ones.
-- **J13, other gaps of the fence.** Fixed for a freeze between the lease check and the system call, and for a frozen node on a slow link (the same journal file; `LeaseWatchdogTest`). Open for the clients, and impossible for the sender, with a packet in the network, a proxy that has acknowledged the page, a machine suspended with both clocks, or unbounded clock rates: the cluster cannot tell those runs from one with a dead reader or holder, in which it must acknowledge (the arguments are in that file). A rule in the client libraries that confirms late pages could keep them off the screen in the last two cases and shorten a proxy's delay; it was designed but not built, so that part is Open. `frozen_container_completes_page` shows its kind; clock rates and proxies have no case.
+- **J13, other gaps of the fence.** Fixed for a freeze between the lease check and the system call, and for a frozen node on a slow link (the same journal file; `LeaseWatchdogTest`). Impossible for the sender with a packet in the network, a proxy that has acknowledged the page, a machine suspended with both clocks, or unbounded clock rates: the cluster cannot tell those runs from one with a dead reader or holder, in which it must acknowledge (the arguments are in that file). Both client libraries now confirm a page that arrives after its lease (`LatePageTest`, `late-pages.test.js`, `clients_refuse_page_of_frozen_node`), which covers suspended machines and limits the delay of a network or proxy to one lease. Other HTTP clients stay exposed: `frozen_container_completes_page` shows its kind; clock rates and proxies have no case.
 - **J14, `erased` beside an old disk.** Fixed: [bug-old-disk-status.md](bug-old-disk-status.md), [bug-old-disk-at-failover.md](bug-old-disk-at-failover.md) and [bug-old-disk-during-later-sweep.md](bug-old-disk-during-later-sweep.md), each with its test in `ErasureTest`. I11 now checks old disks once the faults have ended. The rest is impossible: before a node with an old disk has answered a check, the cluster's state is the same as with a current disk.
 - **J15, stores of moved replicas on a node without its log.** Fixed: [bug-orphaned-store.md](bug-orphaned-store.md) and `RecoveryTest.nodeThatHasLostItsLogDeletesTheStoresOfMovedReplicas`.
 - **J16, a diverged replica.** Outside the promises. They "assume that nodes fail by stopping, pausing, losing messages, or losing or damaging their disks", and checksums find damage, so replicas with one log differ only through a defect; the text of D12 in docs/upgrading.md says "Field values are not part of it". The simulation compares every replica's values with its model, and now also the directories, held totals and export offsets, and found no such defect ([review-of-checks.md](review-of-checks.md)). The digest is unchanged.
