@@ -37,6 +37,9 @@ A partition with old copies on a majority of its disks still served after 3 s, u
 A replica on a node that has started on copied files now says so in its answers to the restart guard until it has caught up, and counts like an empty one.
 One run on five real processes served the revoked user before that change, and answered 503 after it.
 
+A developer (a model) then ran 300 random partial restores in the simulation, and one still served the user. A copy that opened last found the other copy caught up, and won the election.
+A copy in such a group now stays a copy in its answers until the group has a leader (`RestartGuardTest.replicaThatOpensLastLearnsOfAMajorityOfCopies`).
+
 Closing the cluster for such a partition was rejected: with one replica, every move of a node would close it. So was counting in `CopyCheck`, which runs only on the copies,
 while the remaining replica can become the leader.
 

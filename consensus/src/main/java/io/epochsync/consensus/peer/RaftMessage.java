@@ -81,7 +81,7 @@ public sealed interface RaftMessage {
   enum ProbeStatus {
     /** The node has no replica of the group, or only its tombstone. */
     ABSENT,
-    /** As {@link #RECOVERING}, on a node that has started on copied files. */
+    /** The node has started on copied files, and the replica or its group is still recovering. */
     COPIED,
     /** The replica is not running, or has not caught up since its start. */
     RECOVERING,

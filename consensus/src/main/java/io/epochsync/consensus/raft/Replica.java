@@ -275,7 +275,8 @@ final class Replica implements RaftReplica, EntryApplier.Listener {
   }
 
   RaftMessage.ProbeStatus getProbeStatus() {
-    if (!isServing()) {
+    // A replica that opens later must count the same copies, because it can become the leader.
+    if (!isServing() || (hasLostMajority && context.hasCopiedFiles())) {
       return context.getRecoveryStatus();
     }
     return lastLedTerm == log.getCurrentTerm()

@@ -44,6 +44,33 @@ final class RestartGuardTest {
     cluster.awaitConvergence();
   }
 
+  /** The last replica has missed the others' probes, and can still win the election. */
+  @Test
+  void replicaThatOpensLastLearnsOfAMajorityOfCopies() {
+    TestCluster cluster = TestCluster.start(3, 0);
+    cluster.writeEntries(3);
+    cluster.scheduler.runFor(1_000);
+    cluster.nodes.forEach(node -> node.machine.killProcess());
+    TestNode earlyCopy = cluster.getNode(1);
+    TestNode lateCopy = cluster.getNode(2);
+    earlyCopy.hasCopiedFiles = true;
+    lateCopy.hasCopiedFiles = true;
+    lateCopy.defersReplicas = true;
+    cluster.nodes.forEach(TestNode::start);
+    cluster.waitUntil(
+        "nodes 0 and 1 have caught up",
+        () -> cluster.getNode(0).getReplica().isServing() && earlyCopy.getReplica().isServing());
+
+    lateCopy.openDeferredReplica();
+    cluster.waitUntil("node 2 has caught up", () -> lateCopy.getReplica().isServing());
+
+    assertThat(cluster.findLeader(0)).isEmpty();
+    assertThat(cluster.nodes).allMatch(node -> node.getReplica().hasLostMajority());
+    cluster.writeEntries(1);
+    cluster.scheduler.runFor(1_000);
+    assertThat(cluster.nodes).noneMatch(node -> node.getReplica().hasLostMajority());
+  }
+
   @Test
   void releasedReplicaSupportsNoCandidateBehindTheBestLog() {
     TestCluster cluster = TestCluster.start(3, 0);

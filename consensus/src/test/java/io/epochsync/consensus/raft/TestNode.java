@@ -26,6 +26,11 @@ final class TestNode {
   /** Whether this node may apply entries that the others have lost. */
   boolean mayDiverge;
 
+  boolean hasCopiedFiles;
+
+  /** Whether a start opens only the hosts, and leaves group 0 to {@link #openDeferredReplica}. */
+  boolean defersReplicas;
+
   private final TestCluster cluster;
   private final Map<Integer, RaftReplica> replicas = new TreeMap<>();
   private final Map<Integer, HashChainStateMachine> stateMachines = new TreeMap<>();
@@ -89,16 +94,14 @@ final class TestNode {
             machine.getLoop().getShardLoops(),
             IntStream.range(0, cluster.groupCount).boxed().toList());
     return RaftHosts.open(
-            main,
-            machine.getDisk(),
-            machine.getNetwork(),
-            cluster.config,
-            1,
-            id,
-            /* hasCopiedFiles= */ false)
+            main, machine.getDisk(), machine.getNetwork(), cluster.config, 1, id, hasCopiedFiles)
         .thenCompose(
             opened -> main.queryAllShards(index -> openReplicas(opened.get(index), initialVoters)))
         .thenAccept(opened -> hosts = opened);
+  }
+
+  void openDeferredReplica() {
+    openReplica(getHost(), 0, List.of());
   }
 
   /** Replaces the replica of group 0 with an empty one that has a new identity. */
@@ -117,7 +120,7 @@ final class TestNode {
 
   private RaftHost openReplicas(RaftHost host, List<Member> initialVoters) {
     IntStream.range(0, cluster.groupCount)
-        .filter(host.getShard()::ownsGroup)
+        .filter(group -> !defersReplicas && host.getShard().ownsGroup(group))
         .forEach(group -> openReplica(host, group, initialVoters));
     return host;
   }
