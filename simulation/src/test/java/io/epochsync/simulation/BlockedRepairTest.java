@@ -35,6 +35,24 @@ final class BlockedRepairTest {
   }
 
   @Test
+  void movesToAHungDiskAreCancelled() {
+    ClusterService service = nodes.get(1).getProcess().getClusterService();
+    scenario.awaitResult(service.drainNode(AdminCall.of("operator"), 4));
+    scenario.scheduler.runFor(90_000);
+    nodes.get(4).getMachine().getLoop().setJobDurationMicros(Priority.MAINTENANCE, 1_000_000_000);
+    scenario.awaitResult(service.addNode(AdminCall.of("operator"), 4));
+    nodes.get(0).killProcess();
+    scenario.scheduler.runFor(10_000);
+    assertThat(readStatus().partitions()).anyMatch(group -> hasReplica(group, 4));
+
+    nodes.get(4).markStoreHung();
+    scenario.scheduler.runFor(90_000);
+
+    assertThat(readStatus().partitions())
+        .noneMatch(group -> hasReplica(group, 0) || hasReplica(group, 4));
+  }
+
+  @Test
   void shortageThatAMoveCausesDoesNotCancelIt() {
     Scenario small =
         new Scenario(new ClusterShape(5, 1, 3, 1 << 20, 1L << 30, Long.MAX_VALUE, 15_000));

@@ -94,6 +94,7 @@ final class HeartbeatSender {
                         new NodeFaults(
                             load.hasDiskShortage(),
                             load.isDiskFull(),
+                            load.isDiskHung(),
                             node.links().listUnreachableNodes()),
                         replicas)),
         this::sendReport,

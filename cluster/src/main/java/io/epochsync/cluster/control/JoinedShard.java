@@ -15,6 +15,7 @@ import io.epochsync.cluster.control.state.ReplicaReport;
 import io.epochsync.cluster.control.state.ShardStateCache;
 import io.epochsync.consensus.RaftHost;
 import io.epochsync.consensus.runtime.EventLoop;
+import io.epochsync.core.store.StoreProvider;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -23,18 +24,25 @@ import java.util.concurrent.CompletableFuture;
 final class JoinedShard {
   private final EventLoop loop;
   private final RaftHost host;
+  private final StoreProvider stores;
   private final ReplicaManager replicas;
   private final LeadershipHandover handover;
   private final CachedClusterView view;
   private final DataPlane dataPlane;
 
-  record ShardLoad(long counter, boolean isBulk, boolean hasDiskShortage, boolean isDiskFull) {
+  record ShardLoad(
+      long counter,
+      boolean isBulk,
+      boolean hasDiskShortage,
+      boolean isDiskFull,
+      boolean isDiskHung) {
     ShardLoad combineWith(ShardLoad other) {
       return new ShardLoad(
           counter + other.counter,
           isBulk || other.isBulk,
           hasDiskShortage || other.hasDiskShortage,
-          isDiskFull || other.isDiskFull);
+          isDiskFull || other.isDiskFull,
+          isDiskHung || other.isDiskHung);
     }
   }
 
@@ -52,6 +60,7 @@ final class JoinedShard {
       MarkerRenewal markers,
       Set<Integer> storedPartitions) {
     this.host = host;
+    stores = context.runtime().stores();
     loop = host.getShard().getLoop();
     replicas =
         new ReplicaManager(
@@ -106,7 +115,8 @@ final class JoinedShard {
         replicas.sumLoadCounters(),
         dataPlane.hasBulkLoad(),
         dataPlane.hasDiskShortage(),
-        host.getLogStatus().isDiskFull());
+        host.getLogStatus().isDiskFull(),
+        host.isLogHung() || stores.isHung());
   }
 
   /**

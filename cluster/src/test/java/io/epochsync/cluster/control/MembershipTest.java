@@ -106,6 +106,20 @@ class MembershipTest {
   }
 
   @Test
+  void spareWithAWorkingDiskIsPreferred() {
+    cluster.startNewNode(true).markStoreHung();
+    cluster.startNewNode(true);
+    cluster.waitUntilSettled();
+
+    cluster.getNode(0).killProcess();
+    cluster.runFor(2 * TestCluster.CONTROL.replacementTimeoutMillis());
+
+    assertThat(cluster.getStatus().nodes().subList(3, 5))
+        .extracting(Node::mode)
+        .containsExactly(NodeMode.SPARE, NodeMode.ACTIVE);
+  }
+
+  @Test
   void movesToANodeThatFailsAreUndone() {
     TestNode node = cluster.startNewNode(false);
     cluster.waitForStatus(

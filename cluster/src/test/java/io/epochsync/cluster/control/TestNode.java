@@ -248,4 +248,9 @@ final class TestNode implements DataPlane {
   public long getOldestUnerasedPurgeAgeMillis() {
     return 0;
   }
+
+  /** Makes the node find that the volume of its store does not respond. */
+  void markStoreHung() {
+    stores.setHung(true);
+  }
 }

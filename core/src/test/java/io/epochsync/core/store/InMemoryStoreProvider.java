@@ -14,6 +14,17 @@ import java.util.stream.Collectors;
  */
 public final class InMemoryStoreProvider implements StoreProvider {
   private final Map<Integer, InMemoryStore> stores = new TreeMap<>();
+  private volatile boolean isHung;
+
+  /** Sets the result of {@link #isHung}. The stores keep working. */
+  public void setHung(boolean isHung) {
+    this.isHung = isHung;
+  }
+
+  @Override
+  public boolean isHung() {
+    return isHung;
+  }
 
   @Override
   public synchronized InMemoryStore openStore(int groupId) {

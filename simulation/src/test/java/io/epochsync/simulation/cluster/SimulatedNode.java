@@ -128,6 +128,11 @@ public final class SimulatedNode {
     this.shortage = shortage;
   }
 
+  /** Makes the node find that the volume of its store does not respond. */
+  public void markStoreHung() {
+    stores.setHung(true);
+  }
+
   /** Sets the space that the node announces. */
   public void setDiskSpace(DiskSpace diskSpace) {
     this.diskSpace = diskSpace;

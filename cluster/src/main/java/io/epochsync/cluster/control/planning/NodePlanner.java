@@ -98,7 +98,11 @@ public final class NodePlanner {
           && observation.getHealth(node.getId()) == NodeHealth.DEAD
           && !spares.isEmpty()) {
         String zone = node.descriptor().zone();
-        spares.sort(Comparator.comparing(spare -> !spare.descriptor().zone().equals(zone)));
+        spares.sort(
+            Comparator.comparing(
+                    (NodeRecord spare) ->
+                        observation.getNode(spare.getId()).faults().hasDiskFault())
+                .thenComparing(spare -> !spare.descriptor().zone().equals(zone)));
         records.add(spares.removeFirst().withMode(NodeMode.ACTIVE));
         records.add(node.withMode(NodeMode.SPARE));
       }

@@ -8,11 +8,20 @@ import java.util.List;
  *
  * @param hasDiskShortage see {@link io.epochsync.cluster.DataPlane#hasDiskShortage}
  * @param isDiskFull whether its log takes only the entries that cannot commit without it
+ * @param isDiskHung whether the disk of its log or of its store does not respond
  * @param unreachableNodes the peers that have not answered it for several seconds
  */
 public record NodeFaults(
-    boolean hasDiskShortage, boolean isDiskFull, List<Integer> unreachableNodes) {
-  public static final NodeFaults NONE = new NodeFaults(false, false, List.of());
+    boolean hasDiskShortage,
+    boolean isDiskFull,
+    boolean isDiskHung,
+    List<Integer> unreachableNodes) {
+  public static final NodeFaults NONE = new NodeFaults(false, false, false, List.of());
 
   static final RecordCodec<NodeFaults> CODEC = RecordCodec.of(NodeFaults.class);
+
+  /** Returns whether the disk may keep a new replica from catching up. */
+  public boolean hasDiskFault() {
+    return hasDiskShortage || isDiskFull || isDiskHung;
+  }
 }

@@ -120,7 +120,8 @@ public final class Observation {
 
   /** Returns whether a replica of {@code placement} on {@code node} cannot get its entries now. */
   public boolean isStalled(Placement placement, int node) {
-    return getNode(node).faults().isDiskFull() || hasCutLink(placement, node);
+    NodeFaults faults = getNode(node).faults();
+    return faults.isDiskFull() || faults.isDiskHung() || hasCutLink(placement, node);
   }
 
   public @Nullable ReplicaReport findReplica(int group, int node) {
