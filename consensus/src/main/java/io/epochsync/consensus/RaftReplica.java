@@ -23,6 +23,12 @@ public interface RaftReplica extends RaftGroup {
    */
   CompletableFuture<Void> transferLeadership(int node);
 
+  /**
+   * Records whether the disk of the state machine hangs. While it does, the replica hands its
+   * leadership to a voter whose disk works, if there is one.
+   */
+  void setStoreHung(boolean isStoreHung);
+
   /** Stops the replica and keeps its log. It makes no further call to its state machine. */
   void close();
 }

@@ -149,7 +149,8 @@ final class MessageCodec {
               .writeLong(response.lastIndex())
               .writeLong(response.appliedIndex())
               .writeBoolean(response.isDiskFull())
-              .writeBoolean(response.isDiskExhausted());
+              .writeBoolean(response.isDiskExhausted())
+              .writeBoolean(response.isStoreHung());
       case RaftMessage.VoteRequest request -> {
         writeType(output, BodyType.VOTE_REQUEST)
             .writeBoolean(request.isPreVote())
@@ -193,6 +194,7 @@ final class MessageCodec {
               input.readLong(),
               input.readLong(),
               input.readLong(),
+              input.readBoolean(),
               input.readBoolean(),
               input.readBoolean());
       case VOTE_REQUEST ->

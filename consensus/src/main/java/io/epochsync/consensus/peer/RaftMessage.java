@@ -36,7 +36,12 @@ public sealed interface RaftMessage {
    * @param appliedIndex includes the entries that the follower has postponed, which are few
    */
   record HeartbeatResponse(
-      long sequence, long lastIndex, long appliedIndex, boolean isDiskFull, boolean isDiskExhausted)
+      long sequence,
+      long lastIndex,
+      long appliedIndex,
+      boolean isDiskFull,
+      boolean isDiskExhausted,
+      boolean isStoreHung)
       implements RaftMessage {}
 
   /**

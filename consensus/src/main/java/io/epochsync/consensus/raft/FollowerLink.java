@@ -54,6 +54,7 @@ final class FollowerLink {
   private boolean hasApplyBacklog;
   private boolean isDiskFull;
   private boolean isDiskExhausted;
+  private boolean isStoreHung;
   private boolean isClosed;
 
   private record Request(long lastIndex, long bytes) {}
@@ -107,6 +108,10 @@ final class FollowerLink {
         && !isDiskFull
         && !hasApplyBacklog
         && (isKeepingUp || matchIndex >= log.getCommitIndex());
+  }
+
+  boolean isStoreHung() {
+    return isStoreHung;
   }
 
   ReplicaStatus.Progress getProgress() {
@@ -215,6 +220,7 @@ final class FollowerLink {
     confirmedSequence = Math.max(confirmedSequence, response.sequence());
     isDiskFull = response.isDiskFull();
     isDiskExhausted = response.isDiskExhausted();
+    isStoreHung = response.isStoreHung();
     hasApplyBacklog = response.appliedIndex() < requiredAppliedIndex;
     if (response.lastIndex() < matchIndex) {
       discardAcknowledgements();

@@ -72,9 +72,9 @@ final class GroupAdministration {
   /** Moves the leadership to any voter that can take it, because this node cannot write. */
   void transferToAnyVoter(Leadership leadership) {
     if (transfer == null) {
-      // Only a heartbeat response shows that the voter's own disk has space.
+      // Only a heartbeat response shows that the voter's own disks work and have space.
       findSuccessors(leadership)
-          .filter(link -> link.getConfirmedSequence() > 0)
+          .filter(link -> link.getConfirmedSequence() > 0 && !link.isStoreHung())
           .findFirst()
           .ifPresent(link -> startTransfer(leadership, link));
     }

@@ -272,7 +272,7 @@ final class Leadership {
     if (successor != null
         && !isElectionRequested
         && successor.getMatchIndex() == log.getLastIndex()
-        && (!pending.hasProposals() || context.wal().isStalled())) {
+        && (!pending.hasProposals() || replica.isStalled())) {
       isElectionRequested = true;
       context
           .sender()

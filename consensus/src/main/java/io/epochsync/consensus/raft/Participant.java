@@ -251,7 +251,8 @@ final class Participant {
                 log.getLastIndex(),
                 replica.getReadyIndex(),
                 context.wal().isDiskFull(),
-                context.wal().isDiskExhausted()));
+                context.wal().isDiskExhausted(),
+                replica.isStoreHung()));
   }
 
   private void followLeader(Member leader) {

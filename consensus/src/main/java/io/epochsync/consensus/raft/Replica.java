@@ -52,6 +52,7 @@ final class Replica implements RaftReplica, EntryApplier.Listener {
   private boolean hasLostMajority;
   private boolean isLeader;
   private boolean isDamaged;
+  private boolean isStoreHung;
 
   Replica(
       HostContext context,
@@ -102,6 +103,11 @@ final class Replica implements RaftReplica, EntryApplier.Listener {
   @Override
   public CompletableFuture<Void> transferLeadership(int node) {
     return callAsLeader(leadership -> administration.transferLeadership(leadership, node));
+  }
+
+  @Override
+  public void setStoreHung(boolean isStoreHung) {
+    this.isStoreHung = isStoreHung;
   }
 
   @Override
@@ -252,6 +258,15 @@ final class Replica implements RaftReplica, EntryApplier.Listener {
     return isDamaged;
   }
 
+  boolean isStoreHung() {
+    return isStoreHung;
+  }
+
+  /** Returns whether a disk may keep this replica from ever applying its proposals. */
+  boolean isStalled() {
+    return isStoreHung || context.wal().isStalled();
+  }
+
   boolean isInstallingSnapshot() {
     return snapshotReceiver.isInstalling();
   }
@@ -338,7 +353,7 @@ final class Replica implements RaftReplica, EntryApplier.Listener {
       log.saveCommitIndex();
       evictEntries();
       Leadership leadership = getLeadership();
-      if (leadership != null && (context.wal().isStalled() || leadership.isReplaying())) {
+      if (leadership != null && (isStalled() || leadership.isReplaying())) {
         administration.transferToAnyVoter(leadership);
       }
     }

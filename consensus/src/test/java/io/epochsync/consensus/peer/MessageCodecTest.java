@@ -60,6 +60,7 @@ final class MessageCodecTest {
                 values.createLong(),
                 values.createLong(),
                 values.createBoolean(),
+                values.createBoolean(),
                 values.createBoolean()),
             new RaftMessage.VoteRequest(
                 values.createBoolean(), values.createBoolean(), values.createPosition()),

@@ -30,6 +30,7 @@ final class HashChainStateMachine implements ReplicatedStateMachine {
   int installCount;
   int flushCount;
   boolean isFlushBlocked;
+  boolean isApplyBlocked;
   ApplyUrgency urgency = ApplyUrgency.AWAITED;
   Predicate<byte[]> isPoison = _ -> false;
 
@@ -83,6 +84,11 @@ final class HashChainStateMachine implements ReplicatedStateMachine {
   @Override
   public byte[] createLeaderEntry() {
     return ByteBuffer.allocate(8).putLong(loop.getRandom().nextLong()).array();
+  }
+
+  @Override
+  public CompletableFuture<?> prefetchEntry(byte[] payload) {
+    return isApplyBlocked ? new CompletableFuture<>() : null;
   }
 
   @Override

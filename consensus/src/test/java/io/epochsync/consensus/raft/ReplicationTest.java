@@ -21,6 +21,31 @@ final class ReplicationTest {
   private final TestNode leader = cluster.getNode(0);
 
   @Test
+  void leaderWithHungStoreHandsOverOnlyToAVoterWithAWorkingOne() {
+    TestCluster cluster = TestCluster.start(3, 0);
+    TestNode leader = cluster.awaitLeader();
+    TestNode successor = cluster.getNode((leader.id + 2) % 3);
+    cluster.writeEntries(1);
+    cluster.nodes.stream()
+        .filter(node -> !node.equals(leader))
+        .forEach(node -> node.getReplica().setStoreHung(true));
+    cluster.scheduler.runFor(1_000);
+    int term = leader.getReplica().getStatus().term();
+    leader.getReplica().setStoreHung(true);
+    leader.getStateMachine().isApplyBlocked = true;
+    CompletableFuture<Long> write = cluster.propose(leader, 0, "note");
+    cluster.scheduler.runFor(2_000);
+    assertThat(leader.getReplica().getStatus().term()).isEqualTo(term);
+    assertThat(write).isNotDone();
+
+    successor.getReplica().setStoreHung(false);
+    cluster.scheduler.runFor(2_000);
+
+    assertThat(cluster.findLeader(0)).contains(successor);
+    cluster.writeEntries(1);
+  }
+
+  @Test
   void acknowledgesOnlyAfterMajorityHasSynced() {
     suspendSyncs(1, true);
     suspendSyncs(2, true);

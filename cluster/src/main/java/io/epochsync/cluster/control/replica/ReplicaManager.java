@@ -103,6 +103,7 @@ public final class ReplicaManager {
     for (HostedReplica replica : replicas.values()) {
       RunningReplica running = replica.findRunning();
       if (running != null) {
+        running.checkStore();
         running.reconcileMembers(replica.getPlacement());
       }
     }

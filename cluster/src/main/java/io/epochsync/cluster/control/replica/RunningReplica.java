@@ -62,6 +62,11 @@ final class RunningReplica {
     }
   }
 
+  /** A hung store pauses the application of entries once the checkpoints lag. */
+  void checkStore() {
+    raft.setStoreHung(storage.isHung());
+  }
+
   long getLoadCounter() {
     return data.getLoadCounter();
   }
