@@ -17,6 +17,9 @@ and their only destination was node 0, which started no replica before the decis
 Without zones, some partitions have both nodes. They wait for the dead node or its `declare-lost`, as after a plain restart, and the copy serves no client until then.
 If that node returns empty, the cluster still closes: its disks equal those of a restore in place during which the other two nodes had been down since the copy.
 
+**A regression.** An independent tester (a model) started two of three nodes on copies from before a drain. Their cached placements counted the drained node as a current voter, so they
+were taken for moved, and served purged text. A copy now decides nothing while a peer has newer placements (`copies_from_before_drain`, which failed before that).
+
 **Rejected.**
 
 - Accepting exactly half undoes 6c8e56f3, without which a restore of half of the nodes is not detected.

@@ -50,9 +50,9 @@ public final class CopyCheck {
    * @param hasCurrentFiles false for a node that has started on copied files or on none, and has
    *     not caught up
    * @param restoreCount that of the node's history
-   * @param stateVersion that of the node's cluster state
+   * @param topologyVersion that of the node's cluster state
    */
-  private record Answer(boolean hasCurrentFiles, int restoreCount, long stateVersion) {}
+  private record Answer(boolean hasCurrentFiles, int restoreCount, long topologyVersion) {}
 
   /**
    * @param completion is complete already unless the files are copies. Otherwise this check
@@ -80,9 +80,12 @@ public final class CopyCheck {
     return hasCopiedFiles;
   }
 
-  /** Any thread may call this method. */
+  /**
+   * A declaring node connects only to nodes that know its {@code cluster.restoreName}, so none of
+   * them serves before the declaration. Any thread may call this method.
+   */
   boolean mayOpenPartition(int partition) {
-    return completion.isDone() || currentPartitions.contains(partition);
+    return isDeclaring || completion.isDone() || currentPartitions.contains(partition);
   }
 
   /** Returns whether the files no longer count as copies. */
@@ -120,7 +123,7 @@ public final class CopyCheck {
                         new Answer(
                             isAdopted() && cache.getDiskId() == StateCache.NO_DISK_ID,
                             countRestores(),
-                            cache.getState().getVersion()))));
+                            cache.getState().getTopologyVersion()))));
     loop.execute(() -> askNodes(host, reporter));
   }
 
@@ -138,7 +141,7 @@ public final class CopyCheck {
       loop.schedule(RETRY_MILLIS, () -> askNodes(host, reporter));
       return;
     }
-    long stateVersion = cache.getState().getVersion();
+    long topologyVersion = cache.getState().getTopologyVersion();
     List<Integer> nodes = listVoterNodes(cache.getState(), host);
     Map<Integer, Answer> answers = new HashMap<>();
     Futures.continueOnLoop(
@@ -150,20 +153,22 @@ public final class CopyCheck {
                     .thenAccept(
                         answer -> {
                           answer.ifPresent(value -> answers.put(node, value));
-                          if (isMove(answers, nodes)) {
+                          if (hasLatestTopology(answers, topologyVersion)
+                              && isMove(answers, nodes)) {
                             completion.complete(null);
                           }
                         })),
         _ -> {
-          recordCurrentPartitions(answers);
+          boolean hasLatestTopology = hasLatestTopology(answers, topologyVersion);
+          if (hasLatestTopology) {
+            recordCurrentPartitions(answers);
+          }
           IntPredicate isStale =
               node -> answers.containsKey(node) && !hasCurrentFiles(answers, node);
-          // With an outdated cluster state, a minority of the current nodes can be most of nodes.
           if (!completion.isDone()
               && !isDeclaring
               && isRestore(cache.getState(), nodes, isStale)
-              && answers.values().stream()
-                  .allMatch(answer -> answer.stateVersion <= stateVersion)) {
+              && hasLatestTopology) {
             var _ =
                 reporter.reportLoss(
                     new HistoryLoss(
@@ -190,6 +195,11 @@ public final class CopyCheck {
           .filter(placement -> hasMajority(placement, node -> hasCurrentFiles(answers, node)))
           .forEach(placement -> currentPartitions.add(placement.group()));
     }
+  }
+
+  /** Outdated placements can count a node that has no replica any more, or omit one that has. */
+  private static boolean hasLatestTopology(Map<Integer, Answer> answers, long topologyVersion) {
+    return answers.values().stream().allMatch(answer -> answer.topologyVersion <= topologyVersion);
   }
 
   /** A node that has decided may have closed the cluster, which this one must learn first. */

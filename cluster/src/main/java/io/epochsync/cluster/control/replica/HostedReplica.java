@@ -133,7 +133,7 @@ final class HostedReplica implements ReplicaListener {
     }
     if (group != RaftHost.CONTROLLER_GROUP && !context.mayOpenPartition().test(group)) {
       waitReason =
-          "on copied files, and waiting for more nodes to show whether the cluster was restored; start them, or run 'epochsync admin node declare-lost' for those that can never return";
+          "on copied files, and waiting for more nodes to show whether the cluster was restored; start them. If one can never return, run 'epochsync admin node declare-lost', which needs a new cluster.restoreName on every node if no replica runs";
       loop.schedule(OPEN_RETRY_MILLIS, this::open);
       return;
     }

@@ -1,0 +1,44 @@
+"""Two nodes on copied data directories serve again after the `declare-lost` of the third."""
+
+import signal
+
+from case_support import create_patients, write_markers
+from checks import assert_equal, assert_true, run_scenarios, wait_until
+from restorable_cluster import RestorableCluster
+
+LOST_NODE = 2
+
+
+def check_declaration(settings, retry_timeout):
+    with RestorableCluster(heap="400m", node_count=3, replica_count=3) as cluster:
+        teams, token = create_patients(cluster, 4)
+        markers = write_markers(cluster, token, teams)
+        cluster.stop_nodes(*cluster.nodes, signal_number=signal.SIGTERM)
+        cluster.nodes.remove(LOST_NODE)
+        cluster.settings = settings
+        for node in cluster.nodes:
+            cluster.copy_disk(node)
+            cluster.restore_disk(node)
+            cluster.write_config(node)
+            cluster.start_node(node)
+
+        def list_readiness():
+            return [cluster.send_request(node, "GET", "/health/ready") for node in cluster.nodes]
+
+        wait_until(lambda: all("declare-lost" in str(entry) for entry in list_readiness()), 90, 0.5)
+        path = f"cluster/nodes/{LOST_NODE}/"
+        status, body = cluster.send_with_retry("GET", f"/v1/admin/{path}loss-assessment", retry_timeout=retry_timeout)
+        assert_equal(status, 200, "status of the loss assessment")
+        cluster.call_admin("POST", path + "declare-lost", {"confirmation": body["confirmation"]})
+        assert_true(wait_until(lambda: cluster.call_admin("GET", "cluster")["isClosed"], 90, 0.5), "isClosed is false")
+        cluster.call_admin("POST", "cluster/open")
+        for team, marker in zip(teams, markers, strict=True):
+            assert_true(marker in str(cluster.pull_until_current(team, token)[0]), f"{team} lacks its record")
+
+
+run_scenarios(
+    {
+        "the restore is declared": lambda: check_declaration({"restoreName": "restore-1"}, 60),
+        "the restore is undeclared": lambda: check_declaration({}, 5),
+    }
+)
