@@ -73,7 +73,7 @@ with that page's cursor and no token has shown no removal of its data. That pull
 | A stream that is ended wastes what is in flight | Pages are pulled singly from the first late one to the head. |
 | A tablet wakes offline, with a change and then a removal in its socket buffer | The response is read for 200 ms more, and its removals are stored without their cursor. A listener can get such a notice twice. |
 | The confirmation always fails | After four requests the page is pulled again, which also brings the removals. |
-| A gateway refuses pulls without a token with 401 or 403, or the owner has no device ID | The page is stored unconfirmed, as before. Otherwise a slow link would never get one. |
+| A gateway refuses pulls without a token with a lasting status, or the owner has no device ID | The page is stored unconfirmed, as before. Otherwise a slow link would never get one. |
 
 This does not change what arrives, nor help other clients. The server has no such means: whatever completes a page, be it a last byte or a key that decrypts it, is itself in a send queue when
 the container freezes. A deadline in the kernel needs an eBPF filter, and so privileges. A leader's clock that is too fast still ends a lease early.

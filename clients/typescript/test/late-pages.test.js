@@ -16,15 +16,18 @@ const [STATE_FRAME, PAGE_END_FRAME] = [1, 3];
 const LEASE_END_MILLIS = 1000;
 const GAINED_PATIENT = 'gained';
 
-/** Returns a last page with the state of `GAINED_PATIENT`, which has no records. */
-function encodeGain(leaseEndMillis = LEASE_END_MILLIS) {
+/** Returns a page with the state of `GAINED_PATIENT`, which has no records. */
+function encodeGain(leaseEndMillis = LEASE_END_MILLIS, hasMore = false) {
   const versionsAndFlags = Uint8Array.of(1, 1, 1, 1);
   const emptySection = Uint8Array.of(3, 0, 1, 1, 0);
   const state = new ByteWriter()
     .writeString(GAINED_PATIENT)
     .writeRaw(versionsAndFlags)
     .writeRaw(emptySection);
-  const pageEnd = new ByteWriter().writeString('gain').writeVarint(0).writeVarint(leaseEndMillis);
+  const pageEnd = new ByteWriter()
+    .writeString('gain')
+    .writeVarint(Number(hasMore))
+    .writeVarint(leaseEndMillis);
   return Uint8Array.of(...encodeFrame(STATE_FRAME, state), ...encodeFrame(PAGE_END_FRAME, pageEnd));
 }
 
@@ -153,5 +156,42 @@ it('stores a buffered removal behind a late page without a confirmation', async 
   });
   await client.startFollowing();
   await waitUntil(async () => assert.equal(await hasPatient(PATIENT), false));
+  assert.equal(await hasPatient(GAINED_PATIENT), false);
+});
+
+it('stores a late page if a proxy refuses pulls without a token', async (context) => {
+  const { client, hasPatient } = await openClientBeforeGain(context, {
+    confirm: () => new Response('<html>', { status: 400 }),
+  });
+  await client.sync();
+  assert.ok(await hasPatient(GAINED_PATIENT));
+});
+
+it('doubles the size of quick single pages', async (context) => {
+  const controller = new AbortController();
+  const pageSizes = [];
+  const pull = ({ body }) => {
+    if (pageSizes.push(JSON.parse(body).maxBytes >> 10) === 1) {
+      controller.abort();
+      return blockForever();
+    }
+    return createPageResponse(encodeGain(0, pageSizes.length < 5));
+  };
+  const client = await openClient(context, { pull });
+  await assert.rejects(client.sync({ signal: controller.signal }), { name: 'AbortError' });
+  await client.sync();
+  assert.deepEqual(pageSizes, [1024, 64, 64, 128, 256]);
+});
+
+it('discards a late page of a lost history', async (context) => {
+  const setHistory = (response, history) => {
+    response.headers.set('Epochsync-History', history);
+    return response;
+  };
+  const { client, hasPatient } = await openClientBeforeGain(context, {
+    createResponse: () => setHistory(createPageResponse(encodeGain()), 'old'),
+    confirm: () => setHistory(DEFAULT_HANDLERS.tokenless(), 'new'),
+  });
+  await client.sync();
   assert.equal(await hasPatient(GAINED_PATIENT), false);
 });

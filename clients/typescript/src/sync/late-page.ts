@@ -10,6 +10,7 @@ const DRAIN_MILLIS = 200;
 const REMOVAL_PAGE_BYTES = 16 << 10;
 const MAX_REMOVAL_COUNT = 256;
 const MAX_REQUEST_COUNT = 4;
+const TRANSIENT_STATUSES = [408, 421, 429];
 
 /**
  * A page with record data that has arrived after the end of its node's lease, when a revoke or a purge
@@ -21,10 +22,14 @@ export class LatePage {
   private isInvalid = false;
   private requestCount = 0;
 
-  /** @param writer is that of the response, and has stored the pages before `page` */
+  /**
+   * @param writer is that of the response, and has stored the pages before `page`
+   * @param history is that of the response. A restore can lose the cursor's key, which gets 401 too.
+   */
   constructor(
     private readonly page: Page,
     readonly writer: PageWriter,
+    private readonly history: string | undefined,
   ) {
     for (const event of page.events) {
       if (event.type === 'change' || event.type === 'state') {
@@ -74,8 +79,9 @@ export class LatePage {
     }
     this.requestCount++;
     const removals = await pullFirstRemovals(attempt, team, this.page.cursor);
+    this.isInvalid = attempt.transport.getReceivedHistory() !== this.history;
     if (removals) {
-      this.isInvalid = removals.events.length > MAX_REMOVAL_COUNT;
+      this.isInvalid ||= removals.events.length > MAX_REMOVAL_COUNT;
       yield* this.recordRemovals([removals]);
     }
     if (!this.isInvalid) {
@@ -127,8 +133,10 @@ async function pullFirstRemovals(
       }
     }
   } catch (error) {
-    const status = (error instanceof ApiError || error instanceof NetworkError) && error.status;
-    if (status === 401 || status === 403) {
+    const status =
+      error instanceof ApiError || error instanceof NetworkError ? error.status : undefined;
+    // The node answers 401. Any other lasting refusal is that of a proxy.
+    if (status !== undefined && status < 500 && !TRANSIENT_STATUSES.includes(status)) {
       return undefined;
     }
     throw error;

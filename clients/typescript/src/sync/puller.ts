@@ -1,5 +1,6 @@
 import { ApiError, canDependOnToken, NetworkError, StoreError } from '../errors.js';
 import type { SyncProgress } from '../listeners.js';
+import { hasAllRemovals } from '../protocol/events.js';
 import type { Page } from '../protocol/events.js';
 import { SlowPageError } from '../protocol/page-reader.js';
 import type { Attempt } from './attempt.js';
@@ -130,14 +131,27 @@ export async function pullTeam(
       return;
     }
     const controller = new AbortController();
+    const startMillis = performance.now();
     const batches = transport.pull(baseUrl, team, request, undefined, downloadMillis, controller);
     for await (const pages of batches) {
       const index = pages.findIndex(({ isLate }) => isLate);
+      // Each single page costs round trips, so their size does not wait for the head to recover.
+      if (
+        pull.needsSinglePages &&
+        pages.some((page) => page.hasMore && hasAllRemovals(page)) &&
+        performance.now() - startMillis < transport.getTimeoutMillis() / 4
+      ) {
+        pull.pageSize.grow();
+      }
       if (index !== 0) {
         yield index < 0 ? pages : pages.slice(0, index);
       }
       if (pages[index]) {
-        const latePage = (pull.latePage = new LatePage(pages[index], writer));
+        const latePage = (pull.latePage = new LatePage(
+          pages[index],
+          writer,
+          transport.getReceivedHistory(),
+        ));
         pull.needsSinglePages = true;
         yield* latePage.drainResponse(pages.slice(index + 1), batches, controller);
         yield* latePage.confirm(attempt, team, true);

@@ -24,6 +24,8 @@ export class SyncContext {
   readonly pushOrder = new RequestOrder();
   /** Whether the latest request was answered by an open cluster. */
   isConnected = false;
+  /** The history of the latest response that has named one. */
+  receivedHistory: string | undefined;
   /** Whether `fetch` streams. Each response corrects it, because an application can replace `fetch`. */
   hasStreamingFetch = hasBodyStream(Response.prototype);
   private readonly teamStates = new Map<string | undefined, TeamState>();
@@ -42,6 +44,7 @@ export class SyncContext {
    * without `history` can be a proxy's.
    */
   async recordResponse(history: string | null, date: string | null): Promise<void> {
+    this.receivedHistory = history ?? this.receivedHistory;
     const serverMillis = Date.parse(date ?? '');
     if (history !== null && !Number.isNaN(serverMillis)) {
       await this.database.read((state) => state.retentionClock.recordServerTime(serverMillis));

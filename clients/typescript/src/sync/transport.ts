@@ -237,6 +237,10 @@ export class Transport {
     return this.signal.aborted;
   }
 
+  getReceivedHistory(): string | undefined {
+    return this.context.receivedHistory;
+  }
+
   getTimeoutMillis(): number {
     return this.context.config.requestTimeoutMillis;
   }

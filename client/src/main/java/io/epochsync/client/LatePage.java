@@ -4,6 +4,7 @@ import io.epochsync.protocol.Event;
 import io.epochsync.protocol.Page;
 import java.util.HashSet;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A page with record data that has arrived after the end of its node's lease, when a revoke or a
@@ -25,6 +26,9 @@ final class LatePage {
   /** The generation of the request that {@link #page} answers. */
   final long generation;
 
+  /** The history of that response. A restore can lose the cursor's key, which gets 401 too. */
+  final @Nullable String history;
+
   /** Whether the open request is for the removals after this page, and has received them. */
   boolean hasReceivedRemovals;
 
@@ -32,9 +36,10 @@ final class LatePage {
   private boolean isInvalid;
   private int requestCount;
 
-  LatePage(Page page, long generation) {
+  LatePage(Page page, long generation, @Nullable String history) {
     this.page = page;
     this.generation = generation;
+    this.history = history;
     for (Event event : page.events()) {
       if (event instanceof Event.Change change) {
         patients.add(change.patient());

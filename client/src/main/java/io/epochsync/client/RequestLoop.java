@@ -81,6 +81,9 @@ abstract class RequestLoop {
   /** The history that the latest request has named. */
   @Nullable String sentHistory;
 
+  /** The history of the latest response that has named one. */
+  @Nullable String receivedHistory;
+
   /** The generation of the latest request that succeeded or failed permanently. */
   long settledGeneration;
 
@@ -360,6 +363,9 @@ abstract class RequestLoop {
           // A response without a history can be a proxy's.
           if (history != null && dateMillis != null) {
             context.retentionClock.recordServerTime(dateMillis);
+          }
+          if (history != null) {
+            receivedHistory = history;
           }
           observer.reportHistory(history);
         }

@@ -231,8 +231,9 @@ final class TeamPuller extends RequestLoop {
       handlePage(page);
       return;
     }
-    latePage = new LatePage(page, requestGeneration);
+    latePage = new LatePage(page, requestGeneration, receivedHistory);
     needsSinglePages = true;
+    growSinglePages(page);
     hasReceivedPage = true;
     isAtHead = false;
     hasBacklog = false;
@@ -247,6 +248,7 @@ final class TeamPuller extends RequestLoop {
       storeOnlyRemovals(receivedPage);
       return;
     }
+    growSinglePages(receivedPage);
     // Removals without a token do not make the team current.
     Page page =
         isTokenless && receivedPage.cursor() != null
@@ -270,6 +272,17 @@ final class TeamPuller extends RequestLoop {
     }
   }
 
+  /** Each single page costs round trips, so their size does not wait for the head to recover. */
+  private void growSinglePages(Page page) {
+    if (needsSinglePages
+        && hasOpenRequest()
+        && page.hasMore()
+        && PageProcessor.completesRemovals(page)
+        && context.getMonotonicMillis() - requestMillis < getTimeoutMillis() / 4) {
+      pageLimit.doubleLimit();
+    }
+  }
+
   /** Requests the removals after the late page, or else discards it and returns false. */
   private boolean tryConfirmLatePage() {
     Identity owner = findOwnerWithDevice();
@@ -289,7 +302,7 @@ final class TeamPuller extends RequestLoop {
   /** Stores {@code confirmedPage} unless a removal affects it, and finishes its request. */
   private void finishLatePage(String baseUrl, LatePage confirmedPage) {
     latePage = null;
-    if (!confirmedPage.isInvalid()) {
+    if (!confirmedPage.isInvalid() && Objects.equals(confirmedPage.history, receivedHistory)) {
       // The page makes the team current only as of its own request.
       requestGeneration = confirmedPage.generation;
       handlePage(confirmedPage.page);
@@ -379,7 +392,7 @@ final class TeamPuller extends RequestLoop {
 
   @Override
   void handleRefusal(String baseUrl, Problem problem) {
-    if (latePage != null && (problem.status() == 401 || problem.status() == 403)) {
+    if (latePage != null && !problem.isTransient()) {
       // There is no removal, or a proxy lets no pull without a token through.
       finishLatePage(baseUrl, latePage);
     } else if (latePage != null) {

@@ -168,6 +168,42 @@ final class LatePageTest extends ScriptedClientTest {
   }
 
   @Test
+  void quickSinglePagesGrow() {
+    startSync();
+    for (int index = 0; index < 4; index++) {
+      transport.getOpen(PULL).resetConnection();
+      measureDelayMillis(PULL);
+    }
+    assertThat(transport.getOpen(PULL).getBody()).contains("\"maxBytes\":65536");
+    respondLate(new Page(CHANGE.events(), "c2", true));
+    confirmPage();
+    assertThat(transport.getOpen(PULL).getBody()).contains("\"maxBytes\":131072");
+    scheduler.advance(6000);
+    transport.getOpen(PULL).respond(new Page(GAIN.events(), "c3", true));
+    assertThat(transport.getOpen(PULL).getBody()).contains("\"maxBytes\":131072");
+  }
+
+  @Test
+  void storesLatePageIfProxyRefusesPullsWithoutToken() {
+    CompletableFuture<Void> sync = startSync();
+    respondLate(CHANGE);
+    getConfirmation().respond(302, "<html>");
+    assertSucceeded(sync);
+    assertThat(getPulse()).isEqualTo("70");
+  }
+
+  @Test
+  void discardsLatePageOfLostHistory() {
+    transport.history = "old";
+    startSync();
+    respondLate(CHANGE);
+    transport.history = "new";
+    confirmPage();
+    assertThat(getPulse()).isEqualTo("60");
+    assertThat(transport.getOpen(PULL).getBody()).contains("\"c1\"", "store");
+  }
+
+  @Test
   void measuresPageOfStreamAgainstItsOwnLease() {
     startFollowing();
     transport.getOpen(PULL).streamPage(createPage("c1"));

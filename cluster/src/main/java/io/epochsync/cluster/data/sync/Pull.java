@@ -46,6 +46,14 @@ record Pull(
     return encoding != SyncService.PageEncoding.JSON;
   }
 
+  /** Every release of both client libraries accepts one, which another decoder may refuse. */
+  boolean acceptsLeaseEnd() {
+    String client = caller.client();
+    return isStream()
+        && client != null
+        && (client.startsWith("java/") || client.startsWith("typescript/"));
+  }
+
   boolean hasExpired(EventLoop loop) {
     return loop.getWallMillis() >= caller.expiresAtMillis();
   }

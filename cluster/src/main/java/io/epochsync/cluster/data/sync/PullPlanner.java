@@ -61,6 +61,13 @@ final class PullPlanner {
     if (removals != null && pull.isStream() && isBehindHead(team, position)) {
       return removals;
     }
+    if (removals == null && pull.acceptsLeaseEnd()) {
+      // The resync of a team replaces removals, so it must not be held back with a late page.
+      PagePlan resync = createPlanner(team).planWithoutData(position);
+      if (!resync.isEmpty()) {
+        return resync;
+      }
+    }
     PagePlan plan = planDataPage(team, position);
     boolean delaysRemovals =
         plan.scope().hasRecordData()

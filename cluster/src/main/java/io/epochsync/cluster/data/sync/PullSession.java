@@ -368,12 +368,6 @@ final class PullSession implements GatedTransmission.Sender {
                 cursors.encode(cursor, teamName, reader.user()), hasMore, leaseEndMillis)));
   }
 
-  /** Every release of both libraries accepts a lease end, which another decoder may refuse. */
-  private boolean isClientLibrary() {
-    String client = pull.caller().client();
-    return client != null && (client.startsWith("java/") || client.startsWith("typescript/"));
-  }
-
   /** No revoke is acknowledged before this time unless this node has cleared its gate. */
   private long getLeaseEndMillis() {
     return Math.max(
@@ -492,7 +486,7 @@ final class PullSession implements GatedTransmission.Sender {
             || hasExpired
             || !(plan.hasMore() || isFollowing);
     long leaseEndMillis =
-        plan.scope().hasRecordData() && isClientLibrary() ? getLeaseEndMillis() : NO_LEASE_END;
+        plan.scope().hasRecordData() && pull.acceptsLeaseEnd() ? getLeaseEndMillis() : NO_LEASE_END;
     List<PageFrame> frames = endPage(page.frames(), page.cursor(), plan.hasMore(), leaseEndMillis);
     GatedResponse response = new GatedResponse.Frames(frames, isLast, plan.isResync());
     sentPage = new SentPage(page.cursor(), plan.hasMore(), isLast);

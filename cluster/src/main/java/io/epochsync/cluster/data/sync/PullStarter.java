@@ -74,10 +74,8 @@ public final class PullStarter {
     }
     StartPosition position = decodePosition(pull);
     String text = pull.request().cursor();
-    if (position instanceof StartPosition.Invalid
-        && text != null
-        && !pull.hasExpired(loop)
-        && cursors.namesNewerKey(text)) {
+    // This includes a pull without a token, whose 401 tells a client that there is no removal.
+    if (position instanceof StartPosition.Invalid && text != null && cursors.namesNewerKey(text)) {
       Futures.onComplete(
           loop, view.synchronize(), _ -> startAt(pull, decodePosition(pull)), pull::fail);
     } else {
