@@ -18,8 +18,10 @@ So the cautious answer, which [moves without the ID](bug-moved-backups-never-exp
 
 ## Fix
 
-A target's ID starts with the creation time of `.target/id`, or in a bucket with a hash of its location. A copy therefore reports under its own ID, and leaves the original's report.
+A target's ID starts with the creation time of `.target/id`, or in a bucket with a hash of its location and its server's host and port. A copy therefore reports under its own ID, and leaves the original's report.
 A restart, another container, another mount path and a rename keep the ID.
+
+An independent tester (a model) found a gap: the hash first lacked the server, so a bucket with the same name on a second one replaced the report. `S3StoreTest` covers that.
 
 ## Rejected
 
@@ -29,7 +31,7 @@ Moving the kept backups of another ID into the new report. Two machines then rep
 
 ## Open: copies that equal their original
 
-A snapshot of a block device keeps the creation time, and so does a copy that preserves modification times on a file system without creation times. A bucket on another server can have the same name.
+A snapshot of a block device keeps the creation time, and so does a copy that preserves modification times on a file system without creation times. Two servers can have one address, such as `localhost`.
 A run on such a copy sees the same files and calls as a run on the original, whose deletions must count, so no rule is right for both. The same holds for the first run of 0.4.0
 on a copy from before the upgrade, because 0.3.0 recorded nothing but the path. The operator's deletion of the copy's ID, after the original has reported, is the missing fact.
 
@@ -40,5 +42,5 @@ and `overdueBackupOfAnOriginalIsNotYetKeptIfItsCopyHasTheSameId`, which expects 
 
 ## Cost
 
-After a move to another volume or bucket, the old report counts until the operator clears it, also if `.target` has moved too. The manual of 0.3.0 already asks for that call after the deletion of a target.
+After a move to another volume or bucket, or a change of its server's host or port, the old report counts until the operator clears it, also if `.target` has moved too. The manual of 0.3.0 already asks for that call after the deletion of a target.
 A backup that is deleted by hand counts until its reported expiry.

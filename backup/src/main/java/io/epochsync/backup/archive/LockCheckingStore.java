@@ -64,6 +64,11 @@ final class LockCheckingStore implements FileStore {
   }
 
   @Override
+  public long readFileIdentity(String name) throws IOException {
+    return store.readFileIdentity(name);
+  }
+
+  @Override
   public List<String> listDirectories() throws IOException {
     return store.listDirectories();
   }

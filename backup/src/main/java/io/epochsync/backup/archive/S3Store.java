@@ -1,6 +1,7 @@
 package io.epochsync.backup.archive;
 
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.FileAlreadyExistsException;
 import java.time.Duration;
 import java.util.Arrays;
@@ -113,6 +114,14 @@ record S3Store(S3Client client, String bucket, String prefix, AtomicBoolean hasV
                 .contents()
                 .stream()
                 .anyMatch(object -> object.key().equals(prefix + name)));
+  }
+
+  /** Other servers than Amazon's can have buckets with the same name. */
+  @Override
+  public long readFileIdentity(String name) {
+    String endpoint =
+        client.serviceClientConfiguration().endpointOverride().map(URI::getAuthority).orElse("");
+    return (endpoint + getLocation()).hashCode();
   }
 
   @Override
