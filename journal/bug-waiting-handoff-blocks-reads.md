@@ -1,4 +1,4 @@
-# A reassignment that waits for disk space blocked status calls, and still blocks reviews
+# A reassignment that waits for disk space blocks reviews and some status calls
 
 A developer (a model) noted it in the [fix for backups](bug-waiting-handoff-blocks-backups.md). It breaks L11: "In a disk or memory shortage, pushes get 503; reads, revokes and purges continue".
 
@@ -8,6 +8,13 @@ A developer (a model) noted it in the [fix for backups](bug-waiting-handoff-bloc
   `applied` still waits for the mirrors' feeds. A home that has just lost a mirror answers only while all its outboxes are delivered.
 - **Test.** `WaitingHandoffTest.statusCallIsAnswered`, whose four inputs failed before the fix.
 - **Cost.** Two more calls between nodes for a moving patient.
+
+## Open: a new home that has its copy while its mirrors wait
+
+An independent tester (a model) found this gap in the fix. That patient's statuses are `retry` after 8 s, until the mirrors' copies fit. The new home is pending and has no handoff,
+so it cannot tell whether the former home's last writes have reached the retained mirrors, and `applied` would break D3 if they have not.
+`WaitingHandoffTest.statusCallIsNotYetAnsweredByANewHomeWhoseMirrorsWait` expects the failure. No fix was tried, for lack of time to test one. Left to try: ask the partition of each
+current and former team for the version of its copy, and answer if none is behind.
 
 ## Open: reviewers' reads, decisions and dry runs
 

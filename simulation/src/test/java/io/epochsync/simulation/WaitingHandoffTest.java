@@ -26,6 +26,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.assertj.core.api.InstanceOfAssertFactories;
 import org.junit.jupiter.api.BeforeEach;
@@ -139,6 +140,25 @@ final class WaitingHandoffTest {
     assertThat(readStatuses()).isEqualTo(expected);
 
     assertThat(assignment).isNotDone();
+  }
+
+  /** Expects the failure of a known issue. */
+  @Test
+  void statusCallIsNotYetAnsweredByANewHomeWhoseMirrorsWait() {
+    String[] teams = IntStream.range(0, 16).mapToObj(index -> "t" + index).toArray(String[]::new);
+    for (String team : teams) {
+      scenario.awaitResult(scenario.administrator.createTeam(team));
+    }
+    CompletableFuture<?> assignment = startHandoff(teams);
+    assertThat(readStatuses()).allMatch(status -> status.result() == null);
+
+    // Only the new home's copy fits.
+    setSpareBytes(50 << 20);
+    scenario.scheduler.runFor(5_000);
+
+    assertThat(assignment).isNotDone();
+    assertThat(readStatuses())
+        .allMatch(status -> status.result().status() == MutationResult.Status.RETRY);
   }
 
   /** Expects the failure of a known issue. */
