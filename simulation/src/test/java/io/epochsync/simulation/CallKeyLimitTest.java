@@ -87,7 +87,6 @@ final class CallKeyLimitTest {
     assertThat(setMembership("later", true)).isEqualTo(Status.UNCHANGED);
   }
 
-  /** Expects the failure of a known issue. */
   @Test
   void resultsOnAnIdlePartitionExpireAfterALeaderChange() {
     for (int index = 0; index < CallLedger.MAX_TARGET_OPERATIONS; index++) {

@@ -141,12 +141,31 @@ final class SuspendedAdministratorTest {
     assertThat(findRefusal(service.authorizeOperator(LEAVER, 1_000, true)))
         .isEqualTo(ErrorCode.UNAVAILABLE);
     assertThat(findRefusal(service.authorizeOperator("operator", 1_000, false))).isNull();
+    assertThat(findRefusal(declareLost(thirdNode))).isEqualTo(ErrorCode.UNAVAILABLE);
+  }
+
+  @Test
+  void declarationAsksTheNodesThatReturnDuringItsAssessment() {
+    scenario.isolateNode(scenario.otherNode);
+    scenario.scheduler.runFor(10_000);
+    scenario.awaitResult(scenario.administrator.setSuspension(LEAVER, true));
+    thirdNode.killProcess();
+    scenario.awaitResult(service.authorizeOperator(LEAVER, 1_000, false));
+
+    scenario.cluster.getNetwork().unblockLinks();
+    scenario.scheduler.runFor(2_000);
+
+    assertThat(findRefusal(declareLost(thirdNode))).isEqualTo(ErrorCode.FORBIDDEN);
+  }
+
+  private CompletableFuture<Boolean> declareLost(SimulatedNode node) {
     ClusterService cluster = scenario.otherNode.getProcess().getClusterService();
-    String confirmation =
-        scenario.awaitResult(cluster.assessLoss(thirdNode.getId())).confirmation();
-    assertThat(
-            findRefusal(cluster.declareLost(AdminCall.of(LEAVER), thirdNode.getId(), confirmation)))
-        .isEqualTo(ErrorCode.UNAVAILABLE);
+    String confirmation = scenario.awaitResult(cluster.assessLoss(node.getId())).confirmation();
+    return cluster.declareLost(
+        AdminCall.of(LEAVER),
+        node.getId(),
+        confirmation,
+        () -> service.authorizeOperator(LEAVER, 0, false));
   }
 
   private ErrorCode findRefusal(CompletableFuture<?> call) {

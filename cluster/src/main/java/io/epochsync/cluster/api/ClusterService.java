@@ -4,6 +4,7 @@ import io.epochsync.core.model.TeamRef;
 import io.epochsync.core.recovery.ClusterManifest;
 import io.epochsync.protocol.ApiException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,8 +67,10 @@ public interface ClusterService {
    * Returns false if that was known. It works without the controller.
    *
    * @param confirmation must equal that of a current {@link #assessLoss}
+   * @param callerCheck runs after the other nodes have answered, which may know of a suspension
    */
-  CompletableFuture<Boolean> declareLost(AdminCall call, int node, String confirmation);
+  CompletableFuture<Boolean> declareLost(
+      AdminCall call, int node, String confirmation, Supplier<CompletableFuture<Void>> callerCheck);
 
   /** Starts to sign cursors with a new key, and returns its ID. Earlier cursors stay valid. */
   CompletableFuture<KeyRotation> rotateCursorKey(AdminCall call);

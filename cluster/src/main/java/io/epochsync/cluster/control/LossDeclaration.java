@@ -12,13 +12,11 @@ import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ErrorCode;
-import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
-import java.util.stream.Stream;
+import java.util.function.Supplier;
 
 /**
  * Declares {@code node} lost. It calls the other nodes directly, because the controller may be
@@ -53,10 +51,12 @@ record LossDeclaration(EventLoop loop, RaftHost host, StateCache cache, int node
   }
 
   /** A node that is unreachable now fetches the declaration when one of its replicas starts. */
-  CompletableFuture<Boolean> declareLost(AdminCall call, String confirmation) {
+  CompletableFuture<Boolean> declareLost(
+      AdminCall call, String confirmation, Supplier<CompletableFuture<Void>> callerCheck) {
     boolean isNew = !host.getLostNodes().contains(node);
     Map<Integer, ReplicaInventory> inventories = new TreeMap<>();
     return assessLoss(inventories)
+        .thenCompose(assessment -> checkCaller(callerCheck, assessment))
         .thenCompose(
             assessment -> {
               // A declaration lowers the risks, so its retry has an outdated confirmation.
@@ -67,13 +67,9 @@ record LossDeclaration(EventLoop loop, RaftHost host, StateCache cache, int node
                         + node
                         + "; review that first");
               }
-              if (isNew && isCutOff(assessment, inventories.keySet())) {
+              if (isNew && inventories.size() < 2 && !assessment.groups().isEmpty()) {
                 throw new UnavailableException(
-                    "no group of node "
-                        + node
-                        + " has a majority among the reachable nodes "
-                        + inventories.keySet()
-                        + "; start the others, or call one of them");
+                    "this node reaches no other, which may be healthy; start the others, or call one of them");
               }
               call.requireRemainingMillis(loop.getWallMillis());
               return host.declareLost(
@@ -85,26 +81,13 @@ record LossDeclaration(EventLoop loop, RaftHost host, StateCache cache, int node
         .thenApply(_ -> isNew);
   }
 
-  /**
-   * Returns whether no group of the assessed node has a majority on {@code reachableNodes}. The
-   * others may then be healthy, and may have suspended the caller.
-   */
-  private static boolean isCutOff(LossAssessment assessment, Set<Integer> reachableNodes) {
-    return !assessment.groups().isEmpty()
-        && assessment.groups().stream().noneMatch(group -> hasMajority(group, reachableNodes));
-  }
-
-  private static boolean hasMajority(LossAssessment.Group group, Set<Integer> reachableNodes) {
-    List<Integer> remainingNodes =
-        Stream.of(
-                group.currentNodes(),
-                group.restartedNodes(),
-                group.emptyNodes(),
-                group.unreachableNodes())
-            .flatMap(List::stream)
-            .toList();
-    return remainingNodes.stream().filter(reachableNodes::contains).count()
-        > (remainingNodes.size() + 1) / 2;
+  /** Completes on the loop with {@code assessment}, unless {@code callerCheck} fails. */
+  private CompletableFuture<LossAssessment> checkCaller(
+      Supplier<CompletableFuture<Void>> callerCheck, LossAssessment assessment) {
+    CompletableFuture<LossAssessment> result = new CompletableFuture<>();
+    Futures.continueOnLoop(
+        loop, callerCheck.get(), _ -> result.complete(assessment), result::completeExceptionally);
+    return result;
   }
 
   private static int getRaftGroup(LossAssessment.Group group) {

@@ -26,6 +26,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Carries operators' calls from any thread to the event loop, and from there to the controller. */
@@ -108,12 +109,16 @@ record NodeClusterService(
   }
 
   @Override
-  public CompletableFuture<Boolean> declareLost(AdminCall call, int node, String confirmation) {
+  public CompletableFuture<Boolean> declareLost(
+      AdminCall call,
+      int node,
+      String confirmation,
+      Supplier<CompletableFuture<Void>> callerCheck) {
     return ApiCalls.runOnLoop(
         loop,
         () ->
             new LossDeclaration(loop, host, cache, node)
-                .declareLost(call, confirmation)
+                .declareLost(call, confirmation, callerCheck)
                 .thenCompose(isNew -> recordDeclaration(call, isNew)));
   }
 

@@ -75,7 +75,10 @@ class LossDeclarationTest {
     AdminCall call = new AdminCall("operator", "key", 1, AdminCall.NO_EXPIRY, () -> false);
 
     for (int attempt = 0; attempt < 2; attempt++) {
-      assertThat(cluster.awaitResult(getService().declareLost(call, 2, confirmation))).isTrue();
+      assertThat(
+              cluster.awaitResult(
+                  getService().declareLost(call, 2, confirmation, CompletableFuture::allOf)))
+          .isTrue();
     }
   }
 
@@ -102,7 +105,8 @@ class LossDeclarationTest {
   }
 
   private CompletableFuture<Boolean> declareLost(LossAssessment assessment) {
-    return getService().declareLost(CALL, assessment.node(), assessment.confirmation());
+    return getService()
+        .declareLost(CALL, assessment.node(), assessment.confirmation(), CompletableFuture::allOf);
   }
 
   private void assertRefusal(CompletableFuture<?> call, String expectedText) {

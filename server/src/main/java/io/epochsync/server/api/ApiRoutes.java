@@ -10,7 +10,7 @@ import java.util.stream.Stream;
 /** The route table. Every route except the console's is also described in {@code openapi.yaml}. */
 public final class ApiRoutes {
   /** How long a cluster call waits for the caller's directory, if it only reads. */
-  private static final long CLUSTER_READ_CHECK_MILLIS = 1_000;
+  static final long CLUSTER_READ_CHECK_MILLIS = 1_000;
 
   /** The same for a change. It outlasts an election. */
   private static final long CLUSTER_CHANGE_CHECK_MILLIS = 4_000;
@@ -36,7 +36,8 @@ public final class ApiRoutes {
             new ExportRoutes(services.export()).getRoutes(),
             new BackupRoutes(services).getRoutes(),
             new ReportRoutes(services).getRoutes(),
-            new ClusterRoutes(services.cluster(), services.admin()).getRoutes(),
+            new ClusterRoutes(services.cluster(), services.admin(), services.operatorCheck())
+                .getRoutes(),
             List.of(SessionRoute.createRoute(services)),
             FileRoutes.createRoutes(),
             new PublicRoutes(services.readiness(), services.cluster(), registry).getRoutes())

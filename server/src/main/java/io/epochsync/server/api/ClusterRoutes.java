@@ -21,12 +21,17 @@ import java.util.function.Supplier;
 final class ClusterRoutes {
   private final Supplier<ClusterService> service;
   private final Supplier<AdminService> adminService;
+  private final Services.OperatorCheck operatorCheck;
 
   private interface NodeCall {
     CompletableFuture<Boolean> changeNode(ClusterService cluster, AdminCall call, int node);
   }
 
-  ClusterRoutes(Supplier<ClusterService> service, Supplier<AdminService> adminService) {
+  ClusterRoutes(
+      Supplier<ClusterService> service,
+      Supplier<AdminService> adminService,
+      Services.OperatorCheck operatorCheck) {
+    this.operatorCheck = operatorCheck;
     this.service = service;
     this.adminService = adminService;
   }
@@ -82,9 +87,16 @@ final class ClusterRoutes {
 
   private CompletableFuture<Response> declareLost(Request request) {
     String confirmation = request.parseBody("confirmation").getString("confirmation");
+    AdminCall call = request.getCall();
     return service
         .get()
-        .declareLost(request.getCall(), getNode(request), confirmation)
+        .declareLost(
+            call,
+            getNode(request),
+            confirmation,
+            () ->
+                operatorCheck.authorizeOperator(
+                    call.actor(), ApiRoutes.CLUSTER_READ_CHECK_MILLIS, false))
         .thenApply(
             isChanged ->
                 Response.createDocument(Documents.describeChange(isChanged, "already_lost")));

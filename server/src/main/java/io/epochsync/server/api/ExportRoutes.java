@@ -82,7 +82,7 @@ final class ExportRoutes {
           new GatedResponse.Document(
               ExportPage.OUTDATED_MEDIA_TYPE,
               ByteWriter.encodeExactly(
-                  writer -> ExportPage.CODEC.write(page.removeTeamSettings(), writer)));
+                  writer -> ExportPage.CODEC.write(page.toOutdatedPage(), writer)));
     }
     return (page, hashes) ->
         new GatedResponse.Document(Response.JSON, ExportDocuments.encodePage(page, hashes));

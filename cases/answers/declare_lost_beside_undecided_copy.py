@@ -1,0 +1,44 @@
+"""A suspended administrator's `declare-lost` is refused if the only running node with the suspension was moved."""
+
+import signal
+
+from checks import assert_equal, log_message, run_scenarios, wait_until
+from cluster import Cluster
+
+PATH = "/v1/admin/cluster/nodes/0/"
+
+
+def check_refusal(is_moved):
+    with Cluster(heap="400m", partition_count=4) as cluster:
+        token = cluster.sign_token(sub="leaver", scope="admin")
+        cluster.create_teams(["north"], "nurse")
+        cluster.stop_nodes(2, signal_number=signal.SIGTERM)
+        cluster.call_admin("PUT", "users/leaver/suspension", nodes=[0, 1])
+        cluster.stop_nodes(0, 1, signal_number=signal.SIGTERM)
+        if is_moved:
+            cluster.copy_disk(1)
+            cluster.restore_disk(1)
+        for node in (1, 2):
+            cluster.start_node(node)
+        wait_until(
+            lambda: all("declare-lost" in str(cluster.send_request(node, "GET", "/health/ready")) for node in (1, 2)),
+            40,
+            1,
+        )
+        status, body = cluster.send_with_retry(
+            "GET", PATH + "loss-assessment", token=token, nodes=[2], retry_timeout=10
+        )
+        if status == 200:
+            status, body = cluster.send_request(
+                2, "POST", PATH + "declare-lost", {"confirmation": body["confirmation"]}, token, 30
+            )
+        log_message(status, body)
+        assert_equal({status} - {403, 503}, set(), "other statuses than 403 and 503")
+
+
+run_scenarios(
+    {
+        "node 1 was moved": lambda: check_refusal(True),
+        "control: node 1 was restarted": lambda: check_refusal(False),
+    }
+)
