@@ -59,6 +59,23 @@ workers. These are the places that no tester had reproduced. "By reading" means 
 One run of all 29 shapes on an overloaded machine had no exit, and memory stayed within its bounds. 28 gave right answers. In `active_teams`, one batch
 outlasted the client's 60 s, as it did in a run of the code before these fixes under the same load.
 
+Another run, of `a128196f` on 4 cores of a loaded machine, had right answers in all 29 shapes, no exit, and memory within its bounds. The command exited with 1, because in five shapes
+an unrelated write took 292 to 611 ms, above its limit of 250 ms.
+
+## The testers' cases on 4 cores
+
+Each of the testers' cases of T49 to T64, and of their group `memory`, ran on 4 cores, mostly beside one or two others.
+
+| Cases | Commits | Result |
+| --- | --- | --- |
+| The races of memory: `abandoned_shared_pushes`, `catch_up_heap_exhaustion`, `mixed_load_on_smallest_heap`, `snapshot_export_heap_exhaustion`, `thread_buffers_heap_exhaustion` | `727d44ca` | Each passed three times. |
+| The faults of T61 to T64 | `a128196f`, `fff32630` | Each passed three times. |
+| `record_purge_of_shared_patient` | `a128196f`, `fff32630` | It **failed once**, and passed three times alone. |
+| The other 23 | `a128196f` | Each passed once. |
+
+In the failed run, two other clusters and a build shared the cores. No node exited, but leaders changed often, and the purges still got 503 after the case's 120 s.
+Alone, the whole case takes about 100 s. In one such run each node had 20 to 28 full collections, none of which left more than 191 MiB of the 384. So that purge is slow at the smallest heap, which was not changed.
+
 ## Catching up with a heap of 4 GiB
 
 Three nodes with 4 GiB each and 64 partitions ran on 5 shared cores. One was killed. Twelve clients then pushed notes of 1,000 bytes, 100 to a
