@@ -9,6 +9,9 @@
 **Fix.** A hung store starts the same handover, which does not wait for the paused entries. Followers report a hung store in their heartbeat responses, and are not chosen, so a
 stall of all stores causes no elections.
 
+**Regression.** Another tester (a model) delayed each sync by 12 s, and counted 36 leader changes in 75 s: a node counted as healthy between its syncs, and got its leaders back.
+It now stays hung until a sync ends within the timeout (`VolumeProbeTest`).
+
 **Rejected.** A transfer by the controller, which needs its majority and waits for the end of a bulk load.
 
 **Tests.** `hung_store_volume`, whose new check failed before the fix, and `ReplicationTest.leaderWithHungStoreHandsOverOnlyToAVoterWithAWorkingOne`. The tester's script then applied all 4,000 pushes and the revoke.

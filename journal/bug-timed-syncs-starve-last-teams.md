@@ -23,3 +23,6 @@ With more teams than connections, the order of the first sync is not predictable
 ## Tests
 
 `request-order.test.js`, and `shortSyncsOfNewProcessesReachEveryTeam` and `pullsThatASyncHasCancelledAreFirstInTheNextOne` in `ManyTeamsTest`. The tester's two cases depend on timing, and are not in the repository.
+
+**A gap,** from another tester (a model): the Java client shuffled only its stored teams, so a newly granted one was always behind half of them. It now shuffles whenever it adds teams
+(`ManyTeamsTest.shortSyncsOfNewProcessesReachTeamsThatAreNotStored`).

@@ -8,7 +8,7 @@ import urllib.request
 from checks import assert_equal, assert_true, run_scenarios, wait_until
 from cluster import Cluster
 
-NOTICES_FRAME, PAGE_END_FRAME = 0, 3
+NOTICES_FRAME, STATE_FRAME, PAGE_END_FRAME = 0, 1, 3
 
 
 class ShortTimeoutCluster(Cluster):
@@ -22,11 +22,11 @@ class ShortTimeoutCluster(Cluster):
         path.write_text(json.dumps(config))
 
 
-def list_frame_types(cursor):
+def list_frame_types(cursor, client):
     headers = {
         "Authorization": "Bearer " + token,
         "Accept": "application/vnd.epochsync.pages.v2",
-        "Epochsync-Client": "java/0.4.0",
+        "Epochsync-Client": client,
     }
     body = json.dumps({"cursor": cursor}).encode()
     request = urllib.request.Request(f"{cluster.get_url(0)}/v1/teams/north/pull", body, headers)
@@ -42,7 +42,13 @@ def check_team_resync_has_own_page():
     cursor = cluster.pull_until_current("north", token)[1]
     for method in ("DELETE", "PUT"):
         cluster.call_admin(method, "teams/north/members/nurse")
-    assert_equal(list_frame_types(cursor)[:2], [NOTICES_FRAME, PAGE_END_FRAME], "the frames of the first page")
+    assert_equal(
+        list_frame_types(cursor, "java/0.4.0")[:2], [NOTICES_FRAME, PAGE_END_FRAME], "the frames of the first page"
+    )
+    for client in ("java/0.3.0", "typescript/0.3.0"):
+        assert_equal(
+            list_frame_types(cursor, client)[:2], [NOTICES_FRAME, STATE_FRAME], f"the first frames for {client}"
+        )
 
 
 def check_node_without_newest_key():

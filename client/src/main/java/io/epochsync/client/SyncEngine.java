@@ -97,7 +97,6 @@ final class SyncEngine implements RequestLoop.Observer {
     context.store.getWrites().listWrites().stream()
         .filter(LocalWrite::isQueued)
         .forEach(this::addUpload);
-    ConnectionScheduler.shuffleLoops(pullers.values(), context.runtime.random());
     ConnectionScheduler.shuffleLoops(uploaders.values(), context.runtime.random());
   }
 
@@ -369,11 +368,15 @@ final class SyncEngine implements RequestLoop.Observer {
 
   /** Adds the pullers that {@code teams} lack, and updates all routes from the directory. */
   private void updateTeams(List<String> teams) {
+    int previousCount = pullers.size();
     for (String team : teams) {
       pullers.computeIfAbsent(
           team,
           unused ->
               new TeamPuller(context, this, team, directory.getReplicas(team), pageProcessor));
+    }
+    if (pullers.size() > previousCount) {
+      ConnectionScheduler.shuffleLoops(pullers.values(), context.runtime.random());
     }
     pullers.forEach((key, puller) -> puller.route.updateReplicas(directory.getReplicas(key)));
     uploaders.forEach((key, uploader) -> uploader.route.updateReplicas(directory.getReplicas(key)));

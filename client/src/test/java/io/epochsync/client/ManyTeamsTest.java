@@ -173,6 +173,20 @@ final class ManyTeamsTest extends ScriptedClientTest {
   }
 
   @Test
+  void shortSyncsOfNewProcessesReachTeamsThatAreNotStored() {
+    Set<String> pulledTeams = new HashSet<>();
+    for (int restartCount = 0; restartCount < 200; restartCount++) {
+      client.close();
+      openClient();
+      var unused = client.sync(Duration.ofSeconds(1));
+      listManyTeams();
+      transport.listOpen(ANY_PULL).forEach(pull -> pulledTeams.add(getTeam(pull)));
+    }
+
+    assertThat(pulledTeams).hasSize(TEAM_COUNT + 1);
+  }
+
+  @Test
   void pushesToFourTeamsAtOnce() {
     for (int index = 0; index < TEAM_COUNT; index++) {
       client.write(

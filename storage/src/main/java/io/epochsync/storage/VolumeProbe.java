@@ -2,7 +2,9 @@ package io.epochsync.storage;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -17,34 +19,54 @@ final class VolumeProbe {
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private final Path directory;
-  private long startNanos = System.nanoTime();
+  private final LongSupplier clock;
+  private final Executor executor;
+  private long startNanos;
   private volatile boolean isRunning;
 
+  /** Whether the latest sync that has ended exceeded its timeout. */
+  private volatile boolean wasSlow;
+
   VolumeProbe(Path directory) {
-    this.directory = directory;
+    this(
+        directory,
+        System::nanoTime,
+        task -> Thread.ofPlatform().daemon().name("volume-probe").start(task));
   }
 
-  /** Returns whether a sync has exceeded its timeout, and starts the next one if it is due. */
+  VolumeProbe(Path directory, LongSupplier clock, Executor executor) {
+    this.directory = directory;
+    this.clock = clock;
+    this.executor = executor;
+    startNanos = clock.getAsLong();
+  }
+
+  /**
+   * Returns whether the running or else the latest sync has exceeded its timeout, and starts the
+   * next one if it is due.
+   */
   synchronized boolean isHung() {
-    long elapsedNanos = System.nanoTime() - startNanos;
+    long elapsedNanos = clock.getAsLong() - startNanos;
     if (isRunning) {
-      return elapsedNanos > TIMEOUT_NANOS;
+      return wasSlow || elapsedNanos > TIMEOUT_NANOS;
     }
     if (elapsedNanos > INTERVAL_NANOS) {
       startNanos += elapsedNanos;
       isRunning = true;
-      Thread.ofPlatform().daemon().name("volume-probe").start(this::syncDirectory);
+      long syncStartNanos = startNanos;
+      executor.execute(() -> syncDirectory(syncStartNanos));
     }
-    return false;
+    return wasSlow;
   }
 
-  private void syncDirectory() {
+  private void syncDirectory(long syncStartNanos) {
     try {
       DurableFiles.syncDirectory(directory);
     } catch (IOException e) {
       // The volume has responded, and the store's own calls handle its errors.
       logger.debug("The sync of {} has failed", directory, e);
     } finally {
+      wasSlow = clock.getAsLong() - syncStartNanos > TIMEOUT_NANOS;
       isRunning = false;
     }
   }

@@ -37,14 +37,19 @@ public final class CopyCheck {
   private final StateCache cache;
   private final CompletableFuture<Void> completion;
   private final CompletableFuture<Void> adoption;
-  private final HistoryRecord startHistory;
+  private final @Nullable String restoreName;
   private final boolean hasCopiedFiles;
 
   /** The partitions of which a majority of the voters has answered from current files. */
   private final Set<Integer> currentPartitions = ConcurrentHashMap.newKeySet();
 
-  /** Whether {@code cluster.restoreName} is about to close the cluster anyway. */
-  private final boolean isDeclaring;
+  /** The history of the copied files, and the restores that had ended before the node's start. */
+  private volatile HistoryRecord startHistory;
+
+  /** The most nodes that have answered in one round, all without a later restore. */
+  private int agreeingNodeCount;
+
+  private volatile boolean hasAgreeingMajority;
 
   /**
    * @param hasCurrentFiles false for a node that has started on copied files or on none, and has
@@ -72,7 +77,12 @@ public final class CopyCheck {
     this.completion = completion;
     hasCopiedFiles = !completion.isDone();
     startHistory = cache.getState().getHistory();
-    isDeclaring = restoreName != null && !startHistory.hasRestore(restoreName);
+    this.restoreName = restoreName;
+  }
+
+  /** Returns whether {@code cluster.restoreName} is about to close the cluster anyway. */
+  private boolean isDeclaring() {
+    return restoreName != null && !startHistory.hasRestore(restoreName);
   }
 
   /** Returns whether the node has started on copied files. */
@@ -82,10 +92,13 @@ public final class CopyCheck {
 
   /**
    * A declaring node connects only to nodes that know its {@code cluster.restoreName}, so none of
-   * them serves before the declaration. Any thread may call this method.
+   * them serves before the declaration, unless that is an earlier one. Any thread may call this
+   * method.
    */
   boolean mayOpenPartition(int partition) {
-    return isDeclaring || completion.isDone() || currentPartitions.contains(partition);
+    return (isDeclaring() && hasAgreeingMajority)
+        || completion.isDone()
+        || currentPartitions.contains(partition);
   }
 
   /** Returns whether the files no longer count as copies. */
@@ -128,6 +141,12 @@ public final class CopyCheck {
   }
 
   private void askNodes(RaftHost host, LossReporter reporter) {
+    HistoryRecord history = cache.getState().getHistory();
+    List<Integer> nodes = listVoterNodes(cache.getState(), host);
+    if (!history.isClosed() && agreeingNodeCount < nodes.size()) {
+      // The files can be from before a restore that has ended, and need a closure of their own.
+      startHistory = history;
+    }
     // A permanently closed cluster declares no further restore.
     if (countRestores() > startHistory.restores().size()
         || cache.getState().findInconsistency() != null) {
@@ -142,7 +161,6 @@ public final class CopyCheck {
       return;
     }
     long topologyVersion = cache.getState().getTopologyVersion();
-    List<Integer> nodes = listVoterNodes(cache.getState(), host);
     Map<Integer, Answer> answers = new HashMap<>();
     Futures.continueOnLoop(
         loop,
@@ -159,6 +177,11 @@ public final class CopyCheck {
                           }
                         })),
         _ -> {
+          if (answers.values().stream()
+              .allMatch(answer -> answer.restoreCount <= startHistory.restores().size())) {
+            agreeingNodeCount = Math.max(agreeingNodeCount, answers.size());
+            hasAgreeingMajority |= 2 * answers.size() > nodes.size();
+          }
           boolean hasLatestTopology = hasLatestTopology(answers, topologyVersion);
           if (hasLatestTopology) {
             recordCurrentPartitions(answers);
@@ -166,7 +189,7 @@ public final class CopyCheck {
           IntPredicate isStale =
               node -> answers.containsKey(node) && !hasCurrentFiles(answers, node);
           if (!completion.isDone()
-              && !isDeclaring
+              && !isDeclaring()
               && isRestore(cache.getState(), nodes, isStale)
               && hasLatestTopology) {
             var _ =

@@ -18,6 +18,7 @@ import io.epochsync.protocol.FrameCodec;
 import io.epochsync.protocol.PullRequest;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
 
 /** The parameters of one pull, and the answers that need no replica. */
 record Pull(
@@ -26,6 +27,8 @@ record Pull(
     SyncService.PageEncoding encoding,
     ResponseChannel channel,
     Directories directories) {
+  private static final Pattern OLD_LIBRARY = Pattern.compile("[a-z]+/0\\.[0-3]\\.");
+
   /** How long the removal of a team waits for the partition of its user. */
   private static final long DEVICE_LOOKUP_TIMEOUT_MILLIS = 2000;
 
@@ -52,6 +55,12 @@ record Pull(
     return isStream()
         && client != null
         && (client.startsWith("java/") || client.startsWith("typescript/"));
+  }
+
+  /** The libraries before 0.4.0 erase their applied writes at a resync page without states. */
+  boolean acceptsResyncWithoutData() {
+    String client = caller.client();
+    return acceptsLeaseEnd() && client != null && !OLD_LIBRARY.matcher(client).lookingAt();
   }
 
   boolean hasExpired(EventLoop loop) {

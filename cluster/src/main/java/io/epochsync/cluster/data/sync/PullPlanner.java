@@ -61,7 +61,7 @@ final class PullPlanner {
     if (removals != null && pull.isStream() && isBehindHead(team, position)) {
       return removals;
     }
-    if (removals == null && pull.acceptsLeaseEnd()) {
+    if (removals == null && pull.acceptsResyncWithoutData()) {
       // The resync of a team replaces removals, so it must not be held back with a late page.
       PagePlan resync = createPlanner(team).planWithoutData(position);
       if (!resync.isEmpty()) {
