@@ -10,7 +10,7 @@
 stall of all stores causes no elections.
 
 **Regression.** Another tester (a model) delayed each sync by 12 s, and counted 36 leader changes in 75 s: a node counted as healthy between its syncs, and got its leaders back.
-It now stays hung until a sync ends within the timeout (`VolumeProbeTest`).
+It now stays hung until a sync ends within the timeout (`VolumeProbeTest`). The tester's script then counted 3 changes.
 
 **Rejected.** A transfer by the controller, which needs its majority and waits for the end of a bulk load.
 
