@@ -64,6 +64,7 @@ final class CachedImage extends Cache.Item {
       storage.store.handleMiss(createImageLoad());
     }
     markUsed();
+    takeExemption();
     return Objects.requireNonNull(image);
   }
 
@@ -91,14 +92,22 @@ final class CachedImage extends Cache.Item {
   protected void shrink(boolean wasRecentlyUsed) {
     loadedPages.removeIf(ContentPage::unload);
     loadedPageBytes = loadedPages.stream().mapToLong(ContentPage::estimateBytes).sum();
-    // A long buffer is charged for its decoded form, which each write would otherwise load again.
-    boolean isChargedToBuffer =
-        image != null && copy.content.hasLongBuffer() && loadedPageBytes < image.estimateBytes();
-    if (wasRecentlyUsed || isChargedToBuffer) {
+    if (wasRecentlyUsed || isKeptForLongBuffer()) {
       chargeImage();
     } else {
       dropImage();
     }
+  }
+
+  /**
+   * Each write would load a long buffer again. Its segment is charged for the decoded buffer but
+   * not for the stored content, so an image that mostly has the latter needs the exemption.
+   */
+  private boolean isKeptForLongBuffer() {
+    return image != null
+        && copy.content.hasLongBuffer()
+        && loadedPageBytes < image.estimateBytes()
+        && (isExempt() || image.estimateBytes() <= 2 * copy.content.getBufferChargeBytes());
   }
 
   private Prefetch.Load createImageLoad() {

@@ -28,7 +28,7 @@ public final class PatientContent {
   private static final long HELD_WRITE_BYTES = 256;
 
   /** About the objects of a held or discarded write in a decoded ledger. */
-  private static final long DECODED_HELD_WRITE_BYTES = 600;
+  static final long DECODED_HELD_WRITE_BYTES = 600;
 
   static final long NO_ID = 0;
   private static final ContentRows NO_ROWS = ContentRows.ofStored(NO_ID);
@@ -38,6 +38,7 @@ public final class PatientContent {
   private @Nullable StagedRows stagedRows;
   private @Nullable JournalChain flushingChain;
   private long bufferedBytes;
+  private long bufferChargeBytes;
   private long lastBufferedPosition;
   private int bufferedCount;
   private long entryCount;
@@ -108,6 +109,11 @@ public final class PatientContent {
         > MAX_JOURNAL_BYTES;
   }
 
+  /** Returns the sum of the results of {@link #linkEntry} for the buffered entries. */
+  long getBufferChargeBytes() {
+    return bufferChargeBytes;
+  }
+
   /** Returns whether the journal is long in relation to the records. */
   private boolean hasLongJournal(ContentSizes sizes) {
     return storedJournalBytes + bufferedBytes
@@ -136,14 +142,20 @@ public final class PatientContent {
   long linkEntry(JournalEntry entry, long position) {
     hasPurgedData |= entry.kind() == JournalEntry.Kind.RECORD_PURGED;
     return addToBuffer(entry.key().length() + entry.operations().getByteCount(), position)
-        ? entry.estimateDecodedBytes()
+        ? chargeBuffer(entry)
         : 0;
   }
 
   long linkEntry(EncodedChange change, long position) {
     return addToBuffer(PackedKey.UUID_LENGTH + change.operationBytes, position)
-        ? change.decodeEntry().estimateDecodedBytes()
+        ? chargeBuffer(change.decodeEntry())
         : 0;
+  }
+
+  private long chargeBuffer(JournalEntry entry) {
+    long byteCount = entry.estimateDecodedBytes();
+    bufferChargeBytes += byteCount;
+    return byteCount;
   }
 
   /** Returns whether the buffer is long. */
@@ -243,6 +255,7 @@ public final class PatientContent {
     flushingChain = hasBufferedEntries() ? snapshot.chains().getLast() : null;
     bufferedCount = 0;
     bufferedBytes = 0;
+    bufferChargeBytes = 0;
     if (flushingChain != null) {
       storedRowCount++;
       storedJournalBytes += flushingChain.byteCount();

@@ -115,6 +115,7 @@ public final class PatientImage {
     }
     decodedBytes =
         2L * (bytes.length - skippedBytes)
+            + PatientContent.DECODED_HELD_WRITE_BYTES * ledger.getHeldMutations().size()
             + (records.findPage("").isLoaded() ? 2 * records.getBytesBound() : 0);
   }
 

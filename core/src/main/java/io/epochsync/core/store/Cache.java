@@ -20,6 +20,9 @@ public final class Cache {
   /** The next item to visit in a circular list. */
   private @Nullable Item hand;
 
+  /** The only item that may stay beyond the budget although nothing else is charged for it. */
+  private @Nullable Item exemptItem;
+
   /** Memory that can be loaded again from a partition's store. */
   public abstract static class Item {
     final CachedStore store;
@@ -39,6 +42,17 @@ public final class Cache {
     public final void markUsed() {
       wasUsed = true;
       store.retainItem(this);
+    }
+
+    /** Takes the cache's only exemption, if this item has more than half of the budget. */
+    protected final void takeExemption() {
+      if (chargedBytes > cache.budgetBytes / 2) {
+        cache.exemptItem = this;
+      }
+    }
+
+    protected final boolean isExempt() {
+      return equals(cache.exemptItem);
     }
 
     /** Sets the item's size. With 0, it leaves the cache. */
@@ -86,6 +100,13 @@ public final class Cache {
     return budgetBytes;
   }
 
+  /** Ends the exemption if a starting load of {@code byteCount} exceeds the budget too. */
+  public void recordLoad(long byteCount) {
+    if (byteCount > budgetBytes) {
+      exemptItem = null;
+    }
+  }
+
   /** Visits a bounded number of items, while the cache exceeds its budget. */
   public void trim() {
     if (usedBytes > budgetBytes && spareItemEvictor.getAsBoolean()) {
@@ -130,6 +151,9 @@ public final class Cache {
     } else if (item.chargedBytes > 0 && byteCount == 0) {
       if (item.equals(hand)) {
         hand = itemCount == 1 ? null : item.next;
+      }
+      if (item.isExempt()) {
+        exemptItem = null;
       }
       item.previous.next = item.next;
       item.next.previous = item.previous;

@@ -64,7 +64,12 @@ public final class StateLoader {
 
   /** Runs {@code job}, which decodes about {@code byteCount} of patients' content on a worker. */
   public <T> CompletableFuture<T> readContent(long byteCount, Function<Store, T> job) {
-    return admission.runJob(byteCount, () -> replica.store.runJob(EventLoop.Priority.READ, job));
+    return admission.runJob(
+        byteCount,
+        () -> {
+          caches.images().recordLoad(byteCount);
+          return replica.store.runJob(EventLoop.Priority.READ, job);
+        });
   }
 
   /** Returns the copy, which is valid in the task that completes the result. */
@@ -215,6 +220,7 @@ public final class StateLoader {
       List<Prefetch.Load> loads,
       List<LoadKey> keys,
       CompletableFuture<Void> completion) {
+    loads.forEach(load -> caches.images().recordLoad(load.byteCount()));
     CompletableFuture<List<Prefetch.Installation>> job =
         replica.getStateMachine().isInstalling()
             ? Failures.createUnavailable("the replica is installing a snapshot")
