@@ -1,4 +1,4 @@
-"""A suspended administrator's `declare-lost` is refused if the only running node with the suspension was moved."""
+"""A suspended administrator's `declare-lost` is refused, also if the only other running node is on copied files."""
 
 import signal
 
@@ -8,15 +8,18 @@ from cluster import Cluster
 PATH = "/v1/admin/cluster/nodes/0/"
 
 
-def check_refusal(is_moved):
+def check_refusal(is_moved, is_copy_older=False):
     with Cluster(heap="400m", partition_count=4) as cluster:
         token = cluster.sign_token(sub="leaver", scope="admin")
         cluster.create_teams(["north"], "nurse")
         cluster.stop_nodes(2, signal_number=signal.SIGTERM)
+        if is_copy_older:
+            cluster.copy_disk(1)
         cluster.call_admin("PUT", "users/leaver/suspension", nodes=[0, 1])
         cluster.stop_nodes(0, 1, signal_number=signal.SIGTERM)
         if is_moved:
             cluster.copy_disk(1)
+        if is_moved or is_copy_older:
             cluster.restore_disk(1)
         for node in (1, 2):
             cluster.start_node(node)
@@ -25,6 +28,8 @@ def check_refusal(is_moved):
             40,
             1,
         )
+        # Node 1 answers the poll of node 2 only once it has loaded a replica.
+        cluster.send_with_retry("GET", PATH + "loss-assessment", token=token, nodes=[1], retry_timeout=60)
         status, body = cluster.send_with_retry(
             "GET", PATH + "loss-assessment", token=token, nodes=[2], retry_timeout=10
         )
@@ -40,5 +45,6 @@ run_scenarios(
     {
         "node 1 was moved": lambda: check_refusal(True),
         "control: node 1 was restarted": lambda: check_refusal(False),
+        "node 1 has a copy from before the suspension": lambda: check_refusal(False, True),
     }
 )

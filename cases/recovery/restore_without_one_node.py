@@ -9,7 +9,7 @@ from restorable_cluster import RestorableCluster
 LOST_NODE = 2
 
 
-def check_declaration(settings, retry_timeout):
+def check_declaration(settings):
     with RestorableCluster(heap="400m", node_count=3, replica_count=3) as cluster:
         teams, token = create_patients(cluster, 4)
         markers = write_markers(cluster, token, teams)
@@ -27,7 +27,7 @@ def check_declaration(settings, retry_timeout):
 
         wait_until(lambda: all("declare-lost" in str(entry) for entry in list_readiness()), 90, 0.5)
         path = f"cluster/nodes/{LOST_NODE}/"
-        status, body = cluster.send_with_retry("GET", f"/v1/admin/{path}loss-assessment", retry_timeout=retry_timeout)
+        status, body = cluster.send_with_retry("GET", f"/v1/admin/{path}loss-assessment", retry_timeout=60)
         assert_equal(status, 200, "status of the loss assessment")
         cluster.call_admin("POST", path + "declare-lost", {"confirmation": body["confirmation"]})
         assert_true(wait_until(lambda: cluster.call_admin("GET", "cluster")["isClosed"], 90, 0.5), "isClosed is false")
@@ -38,7 +38,7 @@ def check_declaration(settings, retry_timeout):
 
 run_scenarios(
     {
-        "the restore is declared": lambda: check_declaration({"restoreName": "restore-1"}, 60),
-        "the restore is undeclared": lambda: check_declaration({}, 5),
+        "the restore is declared": lambda: check_declaration({"restoreName": "restore-1"}),
+        "the restore is undeclared": lambda: check_declaration({}),
     }
 )

@@ -76,6 +76,13 @@ public interface RaftHost {
   RaftReplica reopenGroup(int group, ReplicatedStateMachine stateMachine, ReplicaListener listener);
 
   /**
+   * As {@link #reopenGroup}, but until {@link RaftReplica#activate} the replica only applies its
+   * committed entries. Its peers cannot tell it from one that is not running.
+   */
+  RaftReplica reopenInactiveGroup(
+      int group, ReplicatedStateMachine stateMachine, ReplicaListener listener);
+
+  /**
    * Creates a replica of an existing group with an empty log. It waits until a leader contacts it,
    * which happens once {@code member} is a learner. A member whose log was lost may also join under
    * its old identity, with no membership change.

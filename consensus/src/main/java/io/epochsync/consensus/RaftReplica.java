@@ -9,6 +9,9 @@ import java.util.concurrent.CompletableFuture;
 public interface RaftReplica extends RaftGroup {
   Member getMember();
 
+  /** Starts the restart guard of a result of {@link RaftHost#reopenInactiveGroup}, once. */
+  void activate();
+
   /** Adds {@code member} without a vote. A group has at most two learners. */
   CompletableFuture<Void> addLearner(Member member);
 

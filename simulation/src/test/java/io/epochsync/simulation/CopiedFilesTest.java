@@ -3,7 +3,9 @@ package io.epochsync.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.epochsync.cluster.ClusterNode;
 import io.epochsync.cluster.api.AdminCall;
+import io.epochsync.consensus.ReplicaStatus;
 import io.epochsync.simulation.cluster.ClusterShape;
 import io.epochsync.simulation.cluster.SimulatedNode;
 import io.epochsync.simulation.workload.DirectReader;
@@ -70,6 +72,23 @@ final class CopiedFilesTest {
         .isTrue();
   }
 
+  @Test
+  void clusterClosesAgainIfHalfOfTheCopiesStartAfterTheOpening() {
+    Scenario scenario = createScenario(6);
+    List<SimulatedNode> nodes = scenario.cluster.getNodes();
+    restoreBeforePurge(scenario);
+    nodes.subList(0, 3).forEach(node -> node.startProcess(/* hasCopiedFiles= */ true));
+    scenario.scheduler.runFor(20_000);
+    ClusterNode process = nodes.getFirst().getProcess();
+    scenario.awaitResult(process.getClusterService().openCluster(AdminCall.of("operator")));
+    scenario.scheduler.runFor(5_000);
+    assertThat(process.isClosed()).isFalse();
+
+    nodes.forEach(node -> node.startProcess(/* hasCopiedFiles= */ true));
+
+    assertClosure(scenario, true);
+  }
+
   /** Expected to fail: see the known issues in the README. */
   @Test
   void restoreIsNotYetDetectedIfMostNodesWereDownSinceTheCopy() {
@@ -80,6 +99,26 @@ final class CopiedFilesTest {
 
     assertThatThrownBy(() -> assertClosure(scenario, true))
         .hasMessageContaining("to match given predicate");
+  }
+
+  @Test
+  void undecidedCopiesAnswerTheSuspensionCheck() {
+    Scenario scenario = createScenario(3);
+    List<SimulatedNode> nodes = scenario.cluster.getNodes();
+    List<SimulatedNode> copiedNodes = nodes.subList(0, 2);
+    scenario.awaitResult(scenario.administrator.setSuspension("leaver", true));
+    restoreBeforePurge(scenario);
+    copiedNodes.forEach(node -> node.startProcess(/* hasCopiedFiles= */ true));
+    scenario.scheduler.runFor(20_000);
+
+    ClusterNode process = nodes.getFirst().getProcess();
+    scenario.awaitResult(process.authorizeOperator("operator", 1_000, false));
+    assertThatThrownBy(
+            () -> scenario.awaitResult(process.authorizeOperator("leaver", 1_000, false)))
+        .hasStackTraceContaining("user leaver is suspended");
+
+    nodes.getLast().startProcess();
+    assertClosure(scenario, true);
   }
 
   @Test
@@ -134,9 +173,15 @@ final class CopiedFilesTest {
 
     // One partition never had the dead node, and one has replaced it.
     assertThat(movedNode.listReplicas())
+        .filteredOn(replica -> replica.role() != ReplicaStatus.Role.RECOVERING)
         .hasSize(2)
         .allMatch(replica -> replica.waitReason().isEmpty())
         .allMatch(replica -> replica.voters().stream().noneMatch(voter -> voter.node() == 0));
+    // The others have not even probed their running peer.
+    assertThat(movedNode.listReplicas())
+        .filteredOn(replica -> replica.role() == ReplicaStatus.Role.RECOVERING)
+        .hasSize(2)
+        .allMatch(replica -> replica.awaitedNodes().size() == 2);
     deadNode.startProcess();
     assertClosure(scenario, false);
   }

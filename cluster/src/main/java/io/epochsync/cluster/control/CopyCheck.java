@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whether a node that has started on copied files was moved, or belongs to a restored
- * cluster; see {@link #isRestore}. Until the decision the node starts only the replicas of
+ * cluster; see {@link #isRestore}. Until the decision the node activates only the replicas of
  * partitions with a majority of voters on current files, so no other node serves outdated data or
  * catches up with it. Runs on the main shard's loop.
  */

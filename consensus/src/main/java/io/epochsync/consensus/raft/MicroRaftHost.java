@@ -146,24 +146,34 @@ final class MicroRaftHost implements RaftHost {
                 () ->
                     new IllegalArgumentException(
                         "voters " + voters + " do not include node " + localNode));
-    return startReplica(createLog(group, member, voters), stateMachine, listener);
+    return startReplica(createLog(group, member, voters), stateMachine, listener, true);
   }
 
   @Override
   public RaftReplica reopenGroup(
       int group, ReplicatedStateMachine stateMachine, ReplicaListener listener) {
+    return startReplica(requireIdleLog(group), stateMachine, listener, true);
+  }
+
+  @Override
+  public RaftReplica reopenInactiveGroup(
+      int group, ReplicatedStateMachine stateMachine, ReplicaListener listener) {
+    return startReplica(requireIdleLog(group), stateMachine, listener, false);
+  }
+
+  private GroupLog requireIdleLog(int group) {
     GroupLog log = findStoredLog(group);
     Replica previous = replicas.get(group);
     if (log == null || (previous != null && !previous.isStopped())) {
       throw new IllegalStateException("group " + group + " is not stored, or is already running");
     }
-    return startReplica(log, stateMachine, listener);
+    return log;
   }
 
   @Override
   public RaftReplica joinGroup(
       int group, Member member, ReplicatedStateMachine stateMachine, ReplicaListener listener) {
-    return startReplica(createLog(group, member, List.of()), stateMachine, listener);
+    return startReplica(createLog(group, member, List.of()), stateMachine, listener, true);
   }
 
   @Override
@@ -291,10 +301,13 @@ final class MicroRaftHost implements RaftHost {
   }
 
   private Replica startReplica(
-      GroupLog log, ReplicatedStateMachine stateMachine, ReplicaListener listener) {
+      GroupLog log,
+      ReplicatedStateMachine stateMachine,
+      ReplicaListener listener,
+      boolean isActive) {
     Replica replica = new Replica(context, log, stateMachine, listener);
     replicas.put(log.getGroup(), replica);
-    replica.start();
+    replica.start(isActive);
     return replica;
   }
 

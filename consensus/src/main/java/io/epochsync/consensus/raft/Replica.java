@@ -37,10 +37,10 @@ final class Replica implements RaftReplica, EntryApplier.Listener {
   private final GroupLog log;
   private final ReplicatedStateMachine stateMachine;
   private final ReplicaListener listener;
-  private final RestartGuard guard;
   private final EntryApplier applier;
   private final SnapshotReceiver snapshotReceiver;
   private final GroupAdministration administration;
+  private RestartGuard guard;
   private @Nullable Participant participant;
   private @Nullable String stopReason;
   private Configuration knownConfiguration;
@@ -48,6 +48,7 @@ final class Replica implements RaftReplica, EntryApplier.Listener {
   private long rebuildMillis = Long.MAX_VALUE;
   private long recoveryMillis;
   private int lastLedTerm = -1;
+  private boolean isActive;
   private boolean isRecovering = true;
   private boolean hasLostMajority;
   private boolean isLeader;
@@ -163,6 +164,19 @@ final class Replica implements RaftReplica, EntryApplier.Listener {
   @Override
   public Member getMember() {
     return log.getMember();
+  }
+
+  @Override
+  public void activate() {
+    if (!isActive) {
+      isActive = true;
+      if (!isStopped()) {
+        // The age of a probe round decides whether it skips a voter.
+        guard = new RestartGuard(context, log);
+        guard.start();
+        finishEvent();
+      }
+    }
   }
 
   @Override
@@ -299,7 +313,8 @@ final class Replica implements RaftReplica, EntryApplier.Listener {
         : RaftMessage.ProbeStatus.CURRENT;
   }
 
-  void start() {
+  void start(boolean isActive) {
+    this.isActive = isActive;
     if (getAppliedIndex() < log.getBaseIndex()) {
       fail(
           "its state ends at index "
@@ -310,11 +325,16 @@ final class Replica implements RaftReplica, EntryApplier.Listener {
       return;
     }
     log.setListeners(this::onWriteStarted, this::onSynced);
-    guard.start();
+    if (isActive) {
+      guard.start();
+    }
     finishEvent();
   }
 
   void onMessage(Member sender, PeerMessage.GroupMessage message) {
+    if (!isActive) {
+      return;
+    }
     RaftMessage body = message.body();
     if (stopReason != null) {
       if (body instanceof RaftMessage.Heartbeat && context.getActiveMillis() >= rebuildMillis) {
@@ -346,7 +366,7 @@ final class Replica implements RaftReplica, EntryApplier.Listener {
 
   void onTick(boolean isHeartbeatDue) {
     if (isHeartbeatDue && !isStopped()) {
-      if (getLeaderNode() == NO_LEADER) {
+      if (isActive && getLeaderNode() == NO_LEADER) {
         guard.repeatProbes();
       }
       snapshotReceiver.abortIfIdle();

@@ -42,10 +42,17 @@ import org.slf4j.LoggerFactory;
 final class HostedReplica implements ReplicaListener {
   private static final Logger LOGGER = LoggerFactory.getLogger(HostedReplica.class);
   private static final String LOADING_REASON = "loading its data";
+  private static final String COPY_REASON =
+      "on copied files, and waiting for more nodes to show whether the cluster was restored; start them. If one can never return, run 'epochsync admin node declare-lost'";
   private static final long CONFIRMATION_INTERVAL_MILLIS = 1_000;
   private static final long OPEN_RETRY_MILLIS = 50;
 
-  /** What the replicas of one shard share. {@code mayOpenPartition} never returns to false. */
+  /**
+   * What the replicas of one shard share.
+   *
+   * @param mayOpenPartition never returns to false. While it is false, a stored replica is loaded
+   *     but takes no part in Raft, so that {@code declare-lost} can check its caller's suspension.
+   */
   record Context(
       EventLoop loop,
       RaftHost host,
@@ -71,6 +78,7 @@ final class HostedReplica implements ReplicaListener {
   private Phase phase = Phase.OPENING;
   private @Nullable RunningReplica running;
   private boolean hasDiverged;
+  private boolean isInactive;
   private String waitReason = LOADING_REASON;
 
   /** Completes when no earlier step uses the storage any more. */
@@ -117,12 +125,18 @@ final class HostedReplica implements ReplicaListener {
   }
 
   @Nullable String findWaitReason() {
-    return running == null ? waitReason : running.findWaitReason();
+    if (running == null) {
+      return waitReason;
+    }
+    return isInactive ? COPY_REASON : running.findWaitReason();
   }
 
   ReplicaReport createReport() {
-    return running == null
-        ? ReplicaReport.createWaiting(group, waitReason)
+    if (running == null) {
+      return ReplicaReport.createWaiting(group, waitReason);
+    }
+    return isInactive
+        ? ReplicaReport.createWaiting(group, COPY_REASON)
         : running.createReport(
             getPlacement(), host.getShard().getIndex(), loop.getMonotonicMillis());
   }
@@ -131,9 +145,8 @@ final class HostedReplica implements ReplicaListener {
     if (phase != Phase.OPENING) {
       return;
     }
-    if (group != RaftHost.CONTROLLER_GROUP && !context.mayOpenPartition().test(group)) {
-      waitReason =
-          "on copied files, and waiting for more nodes to show whether the cluster was restored; start them. If one can never return, run 'epochsync admin node declare-lost', which needs a new cluster.restoreName on every node if no replica runs";
+    if (!mayActivate() && !host.getStoredGroups().containsKey(group)) {
+      waitReason = COPY_REASON;
       loop.schedule(OPEN_RETRY_MILLIS, this::open);
       return;
     }
@@ -253,8 +266,13 @@ final class HostedReplica implements ReplicaListener {
     ReplicatedStateMachine stateMachine = data.getStateMachine();
     boolean hasLog = host.getStoredGroups().containsKey(group);
 
+    isInactive = !mayActivate();
     RaftReplica raft =
-        hasLog ? host.reopenGroup(group, stateMachine, this) : createRaftReplica(stateMachine);
+        isInactive
+            ? host.reopenInactiveGroup(group, stateMachine, this)
+            : hasLog
+                ? host.reopenGroup(group, stateMachine, this)
+                : createRaftReplica(stateMachine);
     phase = Phase.RUNNING;
     running =
         new RunningReplica(
@@ -264,7 +282,24 @@ final class HostedReplica implements ReplicaListener {
             storage,
             new LoadMeter(context.config().loadWindowMillis(), loop.getMonotonicMillis()));
     data.start(raft);
+    attemptActivation();
     return completedFuture(null);
+  }
+
+  private boolean mayActivate() {
+    return group == RaftHost.CONTROLLER_GROUP || context.mayOpenPartition().test(group);
+  }
+
+  private void attemptActivation() {
+    if (running == null || !isInactive) {
+      return;
+    }
+    if (mayActivate()) {
+      isInactive = false;
+      running.getRaft().activate();
+    } else {
+      loop.schedule(OPEN_RETRY_MILLIS, this::attemptActivation);
+    }
   }
 
   /**
