@@ -95,7 +95,16 @@ public final class ExportCommand implements Callable<Integer> {
         // The lines after the checkpoint are written again. A shorter file was rotated.
         file.truncate(checkpoint.outputBytes()).position(file.size());
       }
-      writeEvents(source, checkpoint, file, outputName);
+      try {
+        writeEvents(source, checkpoint, file, outputName);
+      } catch (IOException | RuntimeException e) {
+        try {
+          truncateToCheckpoint(file, outputName);
+        } catch (IOException truncationFailure) {
+          e.addSuppressed(truncationFailure);
+        }
+        throw e;
+      }
     }
   }
 
@@ -127,8 +136,11 @@ public final class ExportCommand implements Callable<Integer> {
             1 << 16);
     try (ExportMerger merger = new ExportMerger(new SnapshotFilter(source), start, lines);
         GracefulShutdown shutdown = new GracefulShutdown(merger::cancelWait)) {
-      for (long dueNanos = System.nanoTime(); ; merger.advance()) {
-        boolean isFinished = shutdown.isRequested() || (!isFollowing && merger.isCurrent());
+      long dueNanos = System.nanoTime();
+      IOException failure = null;
+      for (; ; failure = tryAdvance(merger)) {
+        boolean isFinished =
+            failure != null || shutdown.isRequested() || (!isFollowing && merger.isCurrent());
         lines.flush();
         if (checkpointFile != null && (isFinished || System.nanoTime() >= dueNanos)) {
           long startNanos = System.nanoTime();
@@ -148,10 +160,36 @@ public final class ExportCommand implements Callable<Integer> {
                       MIN_CHECKPOINT_NANOS,
                       CHECKPOINT_TIME_DIVISOR * (System.nanoTime() - startNanos));
         }
+        if (failure != null) {
+          throw failure;
+        }
         if (isFinished) {
           return;
         }
       }
+    }
+  }
+
+  /** Returns a failure after which a checkpoint is still valid, and throws any other. */
+  private static @Nullable IOException tryAdvance(ExportMerger merger) throws IOException {
+    try {
+      merger.advance();
+      return null;
+    } catch (IOException e) {
+      if (merger.hasUnwrittenEvent()) {
+        throw e;
+      }
+      return e;
+    }
+  }
+
+  /** Removes what a failed run has written after its last checkpoint, as the next run would. */
+  private void truncateToCheckpoint(@Nullable FileChannel file, String outputName)
+      throws IOException {
+    ExportCheckpoint checkpoint =
+        checkpointFile == null ? null : ExportCheckpoint.read(checkpointFile);
+    if (file != null && checkpoint != null && checkpoint.output().equals(outputName)) {
+      file.truncate(checkpoint.outputBytes()).force(false);
     }
   }
 }

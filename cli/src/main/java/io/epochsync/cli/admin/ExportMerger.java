@@ -41,6 +41,7 @@ final class ExportMerger implements AutoCloseable {
 
   private int runningReadCount;
   private boolean hasSnapshot;
+  private boolean hasUnwrittenEvent;
 
   /** The cluster. Thread-safe. */
   interface Source {
@@ -82,6 +83,11 @@ final class ExportMerger implements AutoCloseable {
   /** Returns whether everything is written that was acknowledged before this object's creation. */
   boolean isCurrent() {
     return readers.stream().allMatch(reader -> reader.hasHeartbeat);
+  }
+
+  /** Returns whether the output has failed at an event that the sequences already count. */
+  boolean hasUnwrittenEvent() {
+    return hasUnwrittenEvent;
   }
 
   /** Waits for the next page, and writes what has become possible. */
@@ -188,8 +194,10 @@ final class ExportMerger implements AutoCloseable {
       }
     }
     if (event.text() != null) {
+      hasUnwrittenEvent = true;
       output.write(event.text());
       output.write('\n');
+      hasUnwrittenEvent = false;
     }
     return true;
   }

@@ -110,6 +110,24 @@ final class ExportCommandTest {
   }
 
   @Test
+  void repeatsNoLineInANewFileAfterAFailedRun() throws IOException {
+    snapshot = List.of("{'type':'state','patient':'p1','sequence':0}");
+    pageListener =
+        () -> {
+          pageListener = () -> {};
+          failures.add("forbidden");
+        };
+    assertThat(runExport("out")).isOne();
+    assertThat(readLines()).isEqualTo(snapshot);
+    Files.move(directory.resolve("out"), directory.resolve("rotated"));
+    changes = List.of("{'type':'audit'}");
+
+    assertThat(runExport("out")).as("%s", errorOutput).isZero();
+
+    assertThat(readLines()).isEqualTo(changes);
+  }
+
+  @Test
   void refusesASecondRunOnItsFileOrItsCheckpoint() throws IOException {
     changes = List.of("{'type':'audit'}");
     pageListener =
