@@ -1322,7 +1322,7 @@ components:
         changed: {type: boolean}
         reason: {$ref: "#/components/schemas/UnchangedReason"}
         isMember: {type: boolean}
-        isSuspended: {const: true, description: The grant takes effect when the user's suspension ends.}
+        isSuspended: {const: true, description: The user becomes a member when the suspension ends.}
     SuspensionResult:
       type: object
       required: [changed, affectedTeams]

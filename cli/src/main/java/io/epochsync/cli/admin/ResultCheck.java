@@ -20,6 +20,11 @@ final class ResultCheck {
       return Optional.of(
           new Finding(true, "the user is still a member: the source version is outdated"));
     }
+    if (method.equals("DELETE") && response.path("isSuspended").asBoolean()) {
+      return Optional.of(
+          new Finding(
+              true, "the user becomes a member when resumed: the source version is outdated"));
+    }
     List<String> retainedTeams = new ArrayList<>(listTexts(response.path("teams")));
     retainedTeams.removeAll(listTexts(body.path("teams")));
     if (!retainedTeams.isEmpty()) {

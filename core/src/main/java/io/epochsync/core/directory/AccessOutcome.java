@@ -32,7 +32,9 @@ public record AccessOutcome(Status status, long assignmentEpoch, @Nullable Strin
     /**
      * While the cluster is closed, an assignment can be a repeat or a duplicate, and has not run.
      */
-    AMBIGUOUS
+    AMBIGUOUS,
+    /** As {@link #OUTDATED}, for the revoke of a team that a suspended user gets at the resume. */
+    OUTDATED_WHILE_SUSPENDED
   }
 
   static AccessOutcome of(Status status, long assignmentEpoch) {

@@ -445,7 +445,13 @@ public final class Directory {
     } else if (request.operation() instanceof AccessOperation.AwaitCopies(AccessResult deferred)) {
       result = deferred;
     } else {
-      result = new AccessResult(outcome, entry.listTeams(request.operation()), List.of());
+      result =
+          new AccessResult(
+              keepsSuspendedTeam(entry, request.operation(), outcome)
+                  ? AccessOutcome.of(AccessOutcome.Status.OUTDATED_WHILE_SUSPENDED, 0)
+                  : outcome,
+              entry.listTeams(request.operation()),
+              List.of());
       if (outcome.status() == AccessOutcome.Status.CHANGED
           || outcome.status() == AccessOutcome.Status.ADMITTED) {
         auditLog.append(AuditEvent.ofRequest(entry.target, request, timeMillis));
@@ -464,6 +470,17 @@ public final class Directory {
       calls.recordResult(entry, request.id(), result);
       listener.onRequestFinished(request.id(), result.outcome());
     }
+  }
+
+  /** Returns whether {@code operation} is an outdated revoke of a team that a resume will grant. */
+  private boolean keepsSuspendedTeam(
+      DirectoryEntry entry, AccessOperation operation, AccessOutcome outcome) {
+    return featureLevel.getAsInt() >= FeatureLevel.ATOMIC_CALLS
+        && outcome.status() == AccessOutcome.Status.OUTDATED
+        && operation instanceof AccessOperation.SetMembership membership
+        && !membership.isMember()
+        && entry.suspendedTeams != null
+        && entry.suspendedTeams.contains(membership.team());
   }
 
   /** Returns whether {@code outcome} tells the caller that each of its teams has the patient. */

@@ -197,9 +197,12 @@ final class AccessRoutes {
     ObjectNode description =
         describeResult(result, isGrant ? "already_member" : "not_a_member")
             .put("isMember", isMember);
-    return isGrant && !isMember && result.outcome().status() != AccessOutcome.Status.OUTDATED
-        ? description.put("isSuspended", true)
-        : description;
+    AccessOutcome.Status status = result.outcome().status();
+    boolean becomesMember =
+        isGrant
+            ? !isMember && status != AccessOutcome.Status.OUTDATED
+            : status == AccessOutcome.Status.OUTDATED_WHILE_SUSPENDED;
+    return becomesMember ? description.put("isSuspended", true) : description;
   }
 
   private static ObjectNode describeAssignment(AccessResult result) {
@@ -217,7 +220,7 @@ final class AccessRoutes {
         // A purge of unknown records blocks their IDs.
         status == AccessOutcome.Status.CHANGED || status == AccessOutcome.Status.NO_SUCH_RECORDS,
         switch (status) {
-          case OUTDATED -> "outdated_source_version";
+          case OUTDATED, OUTDATED_WHILE_SUSPENDED -> "outdated_source_version";
           default -> unchangedReason;
         });
   }
