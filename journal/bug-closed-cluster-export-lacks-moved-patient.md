@@ -13,9 +13,12 @@ Without any, it answers 409. `backup run` and `export` then name the patient as 
 
 The first attempt asked only the teams that the directory knows. It missed the mirrors of patients whose directory was on the old disk too.
 
+The second compared only versions. A held write takes none, so a former home on the old disk tied with the current one, and 12 of 24 exports lacked the held write. The number of journal entries now breaks that tie.
+A mirror with a higher version still precedes a home, because either choice omits writes that the lost disk had.
+
 ## Test
 
-`cases/recovery/closed_cluster_export_lacks_moved_patient`, which also restores the backup and compares every patient. No test covers the evicted copy.
+`cases/recovery/closed_cluster_export_lacks_moved_patient`, which also restores the backup and compares every patient. Its second scenario failed before the tie was broken. No test covers the evicted copy.
 
 ## Cost
 

@@ -21,7 +21,7 @@ depend on the purged IDs, and not only on the sequence.
 
 **Tests.** `closed_cluster_exports_purged_text`, which failed before the fix, and `RestoreTest.stateWithoutTheDataOfALostPurgeKeepsItsSequenceAndOtherRecords`.
 
-**Cost.** A ledger has no index by patient, so each such page reads all purges of its patients' directories, and needs their leaders.
+**Cost.** A ledger has no index by patient, so each such page reads all purges of its patients' directories, and needs their leaders. With one node of three stopped, such a page got 503, and 200 after its return. Serving it would break X4, because only that directory knows the purge.
 
 **Limit.** If the patient's directory has lost the purge too, the cluster is like any restored one, and the operator repeats the purge in the new cluster.
 

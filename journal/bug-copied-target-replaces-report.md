@@ -18,10 +18,10 @@ So the cautious answer, which [moves without the ID](bug-moved-backups-never-exp
 
 ## Fix
 
-A target's ID starts with the creation time of `.target/id`, or in a bucket with a hash of its location and its server's host and port. A copy therefore reports under its own ID, and leaves the original's report.
+A target's ID starts with the creation time of `.target/id`, or in a bucket with a hash of its location and its server's host, port and path. A copy therefore reports under its own ID, and leaves the original's report.
 A restart, another container, another mount path and a rename keep the ID.
 
-An independent tester (a model) found a gap: the hash first lacked the server, so a bucket with the same name on a second one replaced the report. `S3StoreTest` covers that.
+An independent tester (a model) found a gap: the hash first lacked the server, so a bucket with the same name on a second one replaced the report. So did one behind another path of the same gateway. `S3StoreTest` covers both.
 
 ## Rejected
 
@@ -42,5 +42,5 @@ and `overdueBackupOfAnOriginalIsNotYetKeptIfItsCopyHasTheSameId`, which expects 
 
 ## Cost
 
-After a move to another volume or bucket, or a change of its server's host or port, the old report counts until the operator clears it, also if `.target` has moved too. The manual of 0.3.0 already asks for that call after the deletion of a target.
+After a move to another volume or bucket, or a change of its server's URL, the old report counts until the operator clears it, also if `.target` has moved too. The manual of 0.3.0 already asks for that call after the deletion of a target.
 A backup that is deleted by hand counts until its reported expiry.

@@ -1,5 +1,6 @@
 """A cluster whose partitions disagree can be backed up, also if a partition has lost the arrival of a patient."""
 
+import itertools
 import json
 import re
 
@@ -47,4 +48,29 @@ def check_backup():
             assert_equal(restored_cluster.get_records(patient), expected_records, f"records of {patient}")
 
 
-run_scenarios({"the new home has an old disk": check_backup})
+def check_held_writes():
+    """Both homes have the same version. The teams cover both orders of the two homes' partitions."""
+    with RestorableCluster(heap="400m", node_count=3, partition_count=6) as cluster:
+        token = cluster.create_teams(TEAMS, "nurse")
+        old_teams = [team for team in TEAMS if cluster.list_replicas(team, token)[0] == 1]
+        moves = list(itertools.product(old_teams, [team for team in TEAMS if team not in old_teams]))
+        moves_by_patient = dict(zip(PATIENTS, itertools.cycle(moves)))
+        cluster.assign_patients({patient: [move[0]] for patient, move in moves_by_patient.items()})
+        cluster.call_admin("POST", "export")
+        cluster.push_until_final(token, [create_mutation(patient, "chart", {"name": patient}) for patient in PATIENTS])
+        cluster.copy_disk(1)
+        cluster.assign_patients({patient: [move[1]] for patient, move in moves_by_patient.items()})
+        drafts = [create_mutation(patient, "missing", {"text": "draft"}, op="update") for patient in PATIENTS]
+        assert_equal({result["status"] for result in cluster.push_until_final(token, drafts)}, {"held"}, "results")
+        cluster.stop_nodes(1)
+        cluster.restore_disk(1)
+        cluster.start_node(1)
+        is_cluster_closed = wait_until(lambda: all(is_closed(cluster, node) for node in cluster.nodes), 90, 0.25)
+        assert_true(is_cluster_closed, "isClosed is false")
+        pages = {patient: cluster.call_admin("GET", f"export/patients/{patient}") for patient in PATIENTS}
+
+    incomplete_patients = [patient for patient, page in pages.items() if not page["events"][0]["held"]]
+    assert_equal(incomplete_patients, [], "patients whose export lacks the held write")
+
+
+run_scenarios({"the new home has an old disk": check_backup, "the former home has an old disk": check_held_writes})

@@ -1,7 +1,6 @@
 package io.epochsync.backup.archive;
 
 import java.io.IOException;
-import java.net.URI;
 import java.nio.file.FileAlreadyExistsException;
 import java.time.Duration;
 import java.util.Arrays;
@@ -120,7 +119,11 @@ record S3Store(S3Client client, String bucket, String prefix, AtomicBoolean hasV
   @Override
   public long readFileIdentity(String name) {
     String endpoint =
-        client.serviceClientConfiguration().endpointOverride().map(URI::getAuthority).orElse("");
+        client
+            .serviceClientConfiguration()
+            .endpointOverride()
+            .map(uri -> uri.getAuthority() + uri.getPath().replaceAll("/+$", ""))
+            .orElse("");
     return (endpoint + getLocation()).hashCode();
   }
 

@@ -19,6 +19,14 @@ final class S3StoreTest {
     assertThat(readIdentity("s3://backups/sync", "http://127.0.0.1:2")).isNotEqualTo(identity);
   }
 
+  @Test
+  void fileIdentityDependsOnThePathOfTheEndpointExceptForItsLastSlash() throws IOException {
+    long identity = readIdentity("s3://backups/sync", "http://127.0.0.1:1/east");
+
+    assertThat(readIdentity("s3://backups/sync", "http://127.0.0.1:1/east/")).isEqualTo(identity);
+    assertThat(readIdentity("s3://backups/sync", "http://127.0.0.1:1/west")).isNotEqualTo(identity);
+  }
+
   /** Sends no request to {@code endpoint}. */
   private static long readIdentity(String target, String endpoint) throws IOException {
     try (FileStore store =

@@ -3,6 +3,7 @@ package io.epochsync.cli.admin;
 import io.epochsync.backup.archive.Archive;
 import io.epochsync.backup.archive.BackupState;
 import io.epochsync.backup.restore.Restorer;
+import io.epochsync.core.recovery.ClusterManifest;
 import io.epochsync.server.json.Documents;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -47,6 +48,7 @@ public final class RestoreCommand implements Callable<Integer> {
         Archive archive = archiveOptions.openArchive()) {
       BackupState backup = Restorer.selectBackup(archive, backupId);
       ClusterExport target = new ClusterExport(options, output, false);
+      requireUnopenedCluster(target.readManifest());
       Restorer.Result result =
           new Restorer(archive, backup, target, output::printProgress)
               .restoreBackup(temporaryDirectory);
@@ -67,5 +69,14 @@ public final class RestoreCommand implements Callable<Integer> {
               + " purges since the time below, started a backup, and opened it.");
     }
     return 0;
+  }
+
+  private static void requireUnopenedCluster(ClusterManifest cluster) throws IOException {
+    ClusterManifest.Progress progress = cluster.progress();
+    if (progress != null && progress.isFinished() && Boolean.FALSE.equals(cluster.isClosed())) {
+      throw new IOException(
+          "nothing was written: the cluster has been opened since its restore, and serves tablets;"
+              + " restore into an empty cluster");
+    }
   }
 }

@@ -81,12 +81,17 @@ public final class BackupCatalog {
    * can have them.
    */
   public List<Report> resolveTargets(Report report, long timeMillis) {
-    String location = report.target.split(String.valueOf(ID_SEPARATOR), 2)[0];
+    String location = getLocation(report);
+    if (report.backups.isEmpty()) {
+      // The location of a bucket ends with a slash, and that of a directory does not.
+      String cleared = removeLastSlash(location);
+      return reportsByTarget.values().stream()
+          .filter(other -> removeLastSlash(getLocation(other)).equals(cleared))
+          .map(other -> other.withBackups(List.of()))
+          .toList();
+    }
     Collection<Report> siblings =
         reportsByTarget.subMap(location, location + (char) (ID_SEPARATOR + 1)).values();
-    if (report.backups.isEmpty()) {
-      return siblings.stream().map(sibling -> sibling.withBackups(List.of())).toList();
-    }
     Set<Long> startTimes = report.backups.stream().map(Backup::startedMillis).collect(toSet());
     Map<String, Report> resolved = new TreeMap<>();
     List<Backup> backups = new ArrayList<>(report.backups);
@@ -113,6 +118,14 @@ public final class BackupCatalog {
       }
     }
     return List.copyOf(resolved.values());
+  }
+
+  private static String getLocation(Report report) {
+    return report.target.split(String.valueOf(ID_SEPARATOR), 2)[0];
+  }
+
+  private static String removeLastSlash(String location) {
+    return location.endsWith("/") ? location.substring(0, location.length() - 1) : location;
   }
 
   /** Returns whether {@code earlier}, which has no ID, lists a backup that the target has had. */

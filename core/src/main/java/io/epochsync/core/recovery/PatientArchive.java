@@ -174,6 +174,7 @@ final class PatientArchive {
       draft.image.getLedger().recordRestore(restoreId, draft.image.getVersion());
     }
     PatientImage image = draft.image;
+    lastHeldMillis = HeldTotals.of(image.getLedger().listHeldWrites()).lastHeldAtMillis();
     int lostWriteCount = 0;
     for (Supplier<ExportRecord> source : entries.tailMap(draft.getEntryCount(), false).values()) {
       ExportEvent.Entry event = readEntry(source);

@@ -181,6 +181,27 @@ final class RestoreTest {
   }
 
   @Test
+  void writeAfterAMissingChangeFollowsAWriteThatWasHeldWhileTheClockWasAhead() {
+    long leadMillis = 86_400_000;
+    Operations update = Operations.of(Operation.update("unknown", Field.of("a", "1")));
+    cluster.advanceTime(leadMillis);
+    cluster.writeMutation(NORTH, NURSE, Mutation.of("ahead", patient, update));
+    cluster.advanceTime(1000 - leadMillis);
+    takeSnapshot();
+    cluster.writeMutation(NORTH, NURSE, createWrite("missing"));
+    cluster.assignPatient(patient, SOUTH);
+    cluster.writeMutation(SOUTH, NURSE, createWrite("later"));
+    archive.addAll(exporter.readStream(SOUTH.partition()));
+    archive.addAll(exporter.readStream(3));
+
+    restoreArchive();
+
+    List<HeldWrite> writes = getHome(NEW_SOUTH).getImage().getLedger().listHeldWrites();
+    assertThat(writes).extracting(HeldWrite::key).containsExactly("ahead", "later");
+    assertThat(writes.getLast().getArrivalMillis()).isEqualTo(cluster.getTimeMillis());
+  }
+
+  @Test
   void keepsAWriteHeldWhoseCopyFollowsAMissingChange() {
     var after = List.of(new Dependency("unknown", Dependency.UNACKNOWLEDGED, List.of(), List.of()));
     Operations operations = createWrite("copied").operations();
@@ -566,6 +587,20 @@ final class RestoreTest {
 
     assertThat(findEntry().isPurged()).isTrue();
     assertThat(getHome(NEW_NORTH)).isNull();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"s3://first/prod/,s3://first/prod", "/backups,/backups/"})
+  void emptyReportClearsItsLocationWithOrWithoutALastSlash(String location, String clearedTarget) {
+    BackupCatalog catalog = cluster.getLeader(BackupCatalog.PARTITION).getPartition().getBackups();
+    String otherTarget = BackupCatalog.formatTarget(clearedTarget + "2", "other");
+    reportBackups(BackupCatalog.formatTarget(location, "id"), new BackupCatalog.Backup(1, 900));
+    reportBackups(otherTarget, new BackupCatalog.Backup(1, 900));
+
+    reportBackups(clearedTarget);
+
+    assertThat(catalog.streamReportsAfter("").map(BackupCatalog.Report::target))
+        .containsExactly(otherTarget);
   }
 
   private Mutation createWrite(String name) {

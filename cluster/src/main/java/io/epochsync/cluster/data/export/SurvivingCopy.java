@@ -37,8 +37,11 @@ public record SurvivingCopy(String patient, TeamRef team, Assignment assignment)
 
   record Answer(List<Candidate> candidates) {}
 
-  /** A mirror has no ledger, which holds the keys and the held writes. */
-  record Candidate(TeamRef team, long version, boolean hasLedger) {}
+  /**
+   * @param hasLedger false for a mirror, which lacks the keys and the held writes
+   * @param entryCount also counts the held and discarded writes, which take no version
+   */
+  record Candidate(TeamRef team, long version, boolean hasLedger, long entryCount) {}
 
   /**
    * Asks every partition, because the directory can have lost the assignment too. Fails with 409 if
@@ -92,7 +95,8 @@ public record SurvivingCopy(String patient, TeamRef team, Assignment assignment)
             new Candidate(
                 new TeamRef(team.getName(), query.partition),
                 copy.getVersion(),
-                copy.getRole() != PatientCopy.Role.MIRROR));
+                copy.getRole() != PatientCopy.Role.MIRROR,
+                copy.getEntryCount()));
       }
     }
     return candidates;
@@ -101,7 +105,10 @@ public record SurvivingCopy(String patient, TeamRef team, Assignment assignment)
   private static TeamRef selectTeam(String patient, List<Answer> answers) {
     return answers.stream()
         .flatMap(answer -> answer.candidates.stream())
-        .max(Comparator.comparingLong(Candidate::version).thenComparing(Candidate::hasLedger))
+        .max(
+            Comparator.comparingLong(Candidate::version)
+                .thenComparing(Candidate::hasLedger)
+                .thenComparingLong(Candidate::entryCount))
         .map(Candidate::team)
         .orElseThrow(
             () ->
