@@ -20,6 +20,9 @@ final class ConnectionScheduler {
   /** How many pulls may download a backlog while another team waits for its removals. */
   private static final int MAX_BACKLOG_PULLS = 2;
 
+  /** The late pages in memory without an open request. The end of a sync adds at most 7. */
+  private static final int MAX_WAITING_LATE_PAGES = 8;
+
   private static final long MIN_POLL_INTERVAL_MILLIS = 5000;
 
   /** Bounds the polls of an idle client to 10 per second. */
@@ -29,6 +32,7 @@ final class ConnectionScheduler {
 
   /** Starts the pulls that are due. While following, the first {@code pullers} get the streams. */
   static void startPulls(Collection<TeamPuller> pullers, boolean isFollowing) {
+    discardOldestLatePages(pullers);
     long pollIntervalMillis =
         Math.max(MIN_POLL_INTERVAL_MILLIS, POLL_INTERVAL_MILLIS_PER_TEAM * pullers.size());
     List<TeamPuller> polled = new ArrayList<>();
@@ -69,6 +73,14 @@ final class ConnectionScheduler {
 
   static void startPushes(Collection<TeamUploader> uploaders) {
     startOldestFirst(uploaders, MAX_PUSHES);
+  }
+
+  private static void discardOldestLatePages(Collection<TeamPuller> pullers) {
+    pullers.stream()
+        .filter(TeamPuller::hasWaitingLatePage)
+        .sorted(Comparator.comparingLong((TeamPuller puller) -> puller.requestMillis).reversed())
+        .skip(MAX_WAITING_LATE_PAGES)
+        .forEach(TeamPuller::discardWaitingLatePage);
   }
 
   private static void startOldestFirst(Collection<? extends RequestLoop> loops, int maxOpenCount) {

@@ -144,6 +144,18 @@ final class TeamPuller extends RequestLoop {
     return hasOpenRequest() && hasBacklog;
   }
 
+  boolean hasWaitingLatePage() {
+    return latePage != null && !hasOpenRequest();
+  }
+
+  /**
+   * Makes the next request pull the late page again. It requires {@link #hasWaitingLatePage},
+   * because the pages of an open request follow that page and not the stored cursor.
+   */
+  void discardWaitingLatePage() {
+    latePage = null;
+  }
+
   @Override
   void sendIfNeeded() {
     if (!isPullDue()) {

@@ -187,6 +187,42 @@ final class ManyTeamsTest extends ScriptedClientTest {
   }
 
   @Test
+  void keepsOnlyTheNewestLatePagesWhoseConfirmationFailed() {
+    CompletableFuture<Void> sync = client.sync(Duration.ofMinutes(1));
+    transport.getOpen(TEAMS).fetchToken();
+    listManyTeams();
+    List<String> lateTeams = new ArrayList<>();
+    while (lateTeams.size() <= TEAM_COUNT) {
+      ManualTransport.Exchange pull = transport.listOpen(ANY_PULL).get(0);
+      String team = getTeam(pull);
+      lateTeams.add(team);
+      scheduler.advance(1);
+      pull.respond(200, null, Pages.encode(createPage("late", createState(team, 1)), 0));
+      transport.getOpen("/" + team + ANY_PULL).respond(503, "10", new byte[0]);
+    }
+
+    List<String> confirmedTeams = new ArrayList<>();
+    for (int stepCount = 0; stepCount < 500 && !sync.isDone(); stepCount++) {
+      for (ManualTransport.Exchange pull : transport.listOpen(ANY_PULL)) {
+        if (pull.fetchToken() == null) {
+          confirmedTeams.add(getTeam(pull));
+          pull.respond(401, "{'code':'unauthenticated'}");
+        } else {
+          assertThat(pull.getBody()).doesNotContain("late");
+          pull.respond(createPage("next", createState(getTeam(pull), 1)));
+        }
+      }
+      scheduler.advance(100);
+    }
+
+    assertSucceeded(sync);
+    assertThat(confirmedTeams)
+        .containsExactlyInAnyOrderElementsOf(
+            lateTeams.subList(lateTeams.size() - 8, lateTeams.size()));
+    assertThat(lateTeams).allMatch(team -> client.listPatients(team).contains(team));
+  }
+
+  @Test
   void pushesToFourTeamsAtOnce() {
     for (int index = 0; index < TEAM_COUNT; index++) {
       client.write(
