@@ -95,12 +95,15 @@ export class TestCluster {
   /** Returns the JSON of the response, which must be 200. Repeats the request after a 503. */
   async sendRequest(method, path, body, token = this.createAdminToken()) {
     const isJsonLines = typeof body === 'string';
+    // A call that gets 503 can have taken effect. With a key, its repeat gets the original result.
+    const key = method !== 'GET' && path.startsWith('/v1/admin/') && randomUUID();
     const { status, text } = await waitUntil(async () => {
       const response = await fetch(this.adminUrl + path, {
         method,
         headers: {
           Authorization: `Bearer ${token}`,
           'Content-Type': isJsonLines ? 'application/x-ndjson' : 'application/json',
+          ...(key && { 'Idempotency-Key': key }),
         },
         body: isJsonLines ? body : JSON.stringify(body),
       });
