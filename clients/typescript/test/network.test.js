@@ -344,6 +344,48 @@ it('follows 50 teams on 5 connections, of which 3 are streams', async (context) 
   assert.deepEqual([streamedUrls.size, pulledUrls.size, maxOpenCount], [3, 47, 5]);
 });
 
+it('closes one stream for each large push, so that polls keep their connections', async (context) => {
+  const streams = new Set();
+  const pull = ({ body, signal }) => {
+    const page = encodePage({ cursor: 'next' });
+    if (!JSON.parse(body).follow) {
+      return createPageResponse(page);
+    }
+    const start = (controller) => {
+      streams.add(controller);
+      signal.addEventListener('abort', () => streams.delete(controller));
+      controller.enqueue(page);
+    };
+    return createPageResponse(new ReadableStream({ start }));
+  };
+  let endUploads;
+  const uploads = new Promise((resolve) => (endUploads = resolve));
+  const push = (request) => uploads.then(() => DEFAULT_HANDLERS.push(request));
+  const client = await openClient(
+    context,
+    { teams: () => createTeamList(4), pull, push },
+    { pollIntervalMillis: 1, requestTimeoutMillis: 3_600_000 },
+  );
+  const waitForStreamCount = (expectedCount) =>
+    waitUntil(() => {
+      streams.forEach((controller) => controller.enqueue(encodePage({ cursor: 'next' })));
+      assert.equal(streams.size, expectedCount);
+    });
+  client.startFollowing();
+  await waitForStreamCount(3);
+
+  for (const index of [0, 1, 2]) {
+    await client.write({
+      ...createEdit(`p${index}`, 'photo', { data: 'x'.repeat(100_000) }),
+      newPatientTeam: `t${index}`,
+    });
+    await waitForStreamCount(2 - index);
+  }
+
+  endUploads();
+  await waitForStreamCount(3);
+});
+
 it('opens 4 streams at one node for all clients of a browser', async (context) => {
   const { page, close } = await openBundlePage();
   context.after(close);

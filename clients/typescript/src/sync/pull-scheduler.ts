@@ -33,6 +33,7 @@ const MAX_SCALED_POLL_INTERVAL_MILLIS = 30_000;
 export class PullScheduler {
   private readonly teams = new Set<string>();
   private streamCount = 0;
+  private largePushCount = 0;
   private readonly sharedConnections: Semaphore;
   private readonly backlogConnections: Semaphore;
   private readonly removalConnection = new Semaphore(1);
@@ -79,6 +80,21 @@ export class PullScheduler {
     });
   }
 
+  /** Runs `push`, which can hold a connection for minutes, instead of a stream. */
+  async runLargePush<T>(push: () => Promise<T>): Promise<T> {
+    this.largePushCount++;
+    try {
+      return await push();
+    } finally {
+      this.largePushCount--;
+    }
+  }
+
+  /** Only polled teams need the connections that large pushes take. */
+  private getMaxStreamCount(): number {
+    return MAX_STREAM_COUNT - (this.teams.size > MAX_STREAM_COUNT ? this.largePushCount : 0);
+  }
+
   /** Returns undefined, without a request, if the team cannot have a connection of its own. */
   private async pullOnDedicatedConnection(
     attempt: Attempt,
@@ -89,7 +105,7 @@ export class PullScheduler {
         ? this.sendPull(attempt, { team, shouldStop: () => false })
         : undefined;
     }
-    if (this.streamCount === MAX_STREAM_COUNT || !this.context.hasStreamingFetch) {
+    if (this.streamCount >= this.getMaxStreamCount() || !this.context.hasStreamingFetch) {
       return undefined;
     }
     this.streamCount++;
@@ -101,7 +117,9 @@ export class PullScheduler {
       return await this.sendPull(attempt, {
         team,
         follow: true,
-        shouldStop: ({ hasMore }) => !hasMore && attempt.route.shouldMoveToLeader(),
+        shouldStop: ({ hasMore }) =>
+          this.streamCount > this.getMaxStreamCount() ||
+          (!hasMore && attempt.route.shouldMoveToLeader()),
       });
     } finally {
       await releaseLock?.();

@@ -182,17 +182,19 @@ export class SyncSession {
       const { push, largePush } = this.context.getTeamState(team);
       this.needsFinalPull ||= runner === this.runner;
       runner.startTask(name, team, async (attempt) => {
+        const sendPush = (): Promise<AttemptOutcome> =>
+          pushMutations(
+            attempt,
+            group,
+            isLarge ? largePush : push,
+            this.context.config.conflictRules,
+          );
         let outcome: AttemptOutcome | undefined;
         try {
           outcome = await this.pushGroupMutex.runExclusive(name, () =>
             this.pushConnections.runWithPermit(() =>
               pushOrder.runRequest(name, attempt.transport, () =>
-                pushMutations(
-                  attempt,
-                  group,
-                  isLarge ? largePush : push,
-                  this.context.config.conflictRules,
-                ),
+                isLarge ? this.pulls.runLargePush(sendPush) : sendPush(),
               ),
             ),
           );
