@@ -8,6 +8,7 @@ import io.epochsync.cli.LocalCluster;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
+import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
@@ -19,6 +20,8 @@ import java.util.UUID;
 final class DemoData {
   private static final List<String> TEAMS = List.of("north", "south");
   private static final ObjectMapper MAPPER = new ObjectMapper();
+  private static final int MAX_RETRY_COUNT = 60;
+  private static final long RETRY_DELAY_MILLIS = 500;
 
   private DemoData() {}
 
@@ -66,11 +69,20 @@ final class DemoData {
             .header("Content-Type", "application/x-ndjson")
             .method(method, HttpRequest.BodyPublishers.ofString(jsonLines))
             .build();
-    HttpResponse<String> response =
-        cluster.getHttpClient().send(request, HttpResponse.BodyHandlers.ofString());
+    return sendWithRetries(cluster.getHttpClient(), request);
+  }
+
+  /** Returns the body of the response. Repeats {@code request}, which is idempotent, after 503. */
+  static String sendWithRetries(HttpClient client, HttpRequest request)
+      throws IOException, InterruptedException {
+    HttpResponse<String> response = client.send(request, HttpResponse.BodyHandlers.ofString());
+    for (int count = 0; response.statusCode() == 503 && count < MAX_RETRY_COUNT; count++) {
+      Thread.sleep(RETRY_DELAY_MILLIS);
+      response = client.send(request, HttpResponse.BodyHandlers.ofString());
+    }
     if (response.statusCode() != 200) {
       throw new IOException(
-          method
+          request.method()
               + " "
               + request.uri()
               + " answered "
