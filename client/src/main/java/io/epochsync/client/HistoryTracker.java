@@ -36,6 +36,10 @@ final class HistoryTracker {
     return store.getMetadata().history();
   }
 
+  @Nullable String getLatestHistory() {
+    return latestHistory;
+  }
+
   /** Takes the history that a response names, or null after any other end of a request. */
   void recordResponse(@Nullable String history) {
     isConnected = history != null;

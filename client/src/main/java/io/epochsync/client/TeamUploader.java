@@ -32,6 +32,12 @@ final class TeamUploader extends BatchLoop {
   /** The results that the storage has refused so far, by sequence. */
   private final TreeMap<Long, MutationResult> unsavedResults = new TreeMap<>();
 
+  /** The history that has answered {@link #unsavedResults}, or null if no response named it. */
+  private @Nullable String resultHistory;
+
+  /** Whether the storage has refused any of {@link #unsavedResults}. */
+  private boolean hasRefusedResults;
+
   /** For each deferred patient, the sequence from which its writes wait. */
   private final Map<String, Long> deferredPatients = new HashMap<>();
 
@@ -77,7 +83,7 @@ final class TeamUploader extends BatchLoop {
       isWaitingForQuota = false;
       exceededQuotasByPatient.clear();
     }
-
+    discardResultsOfOtherHistory(writeQueue.history.getLatestHistory());
     selectBatch();
     while (tryDeferLargeWrite()) {
       selectBatch();
@@ -120,6 +126,8 @@ final class TeamUploader extends BatchLoop {
     }
     List<MutationResult> results =
         PushCodec.decodeResults(body, batch.get(0).mutation().key(), batch.size());
+    discardResultsOfOtherHistory(receivedHistory);
+    resultHistory = receivedHistory;
     int retryCount = 0;
     int overQuotaCount = 0;
     Set<String> restoredPatients = new HashSet<>();
@@ -227,6 +235,7 @@ final class TeamUploader extends BatchLoop {
     try {
       saveResults();
     } catch (StorageException e) {
+      hasRefusedResults = true;
       unsavedResults.forEach(
           (sequence, result) -> {
             LocalWrite write = context.store.getWrites().getWrite(sequence);
@@ -239,10 +248,34 @@ final class TeamUploader extends BatchLoop {
   }
 
   private void saveResults() {
+    discardResultsOfOtherHistory(writeQueue.history.getLatestHistory());
     if (!unsavedResults.isEmpty()) {
-      writeQueue.storeResults(unsavedResults);
-      unsavedResults.clear();
+      writeQueue.storeResults(unsavedResults, hasRefusedResults);
+      clearResults();
     }
+  }
+
+  /**
+   * Adds the writes of {@link #unsavedResults} again if {@code history} is not the one that has
+   * answered them. The replay skips them, because they are stored as queued.
+   */
+  private void discardResultsOfOtherHistory(@Nullable String history) {
+    if (history == null || resultHistory == null || history.equals(resultHistory)) {
+      return;
+    }
+    for (long sequence : unsavedResults.keySet()) {
+      LocalWrite write = context.store.getWrites().getWrite(sequence);
+      if (write != null) {
+        addWrite(write);
+      }
+    }
+    clearResults();
+  }
+
+  private void clearResults() {
+    unsavedResults.clear();
+    resultHistory = null;
+    hasRefusedResults = false;
   }
 
   private void removeWrite(long sequence) {

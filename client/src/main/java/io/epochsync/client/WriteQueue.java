@@ -140,6 +140,16 @@ final class WriteQueue {
 
   /** Stores the results of a push by sequence. None has the status {@code RETRY}. */
   void storeResults(Map<Long, MutationResult> results) {
+    storeResults(results, false);
+  }
+
+  /**
+   * As {@link #storeResults(Map)}.
+   *
+   * @param isDelayed whether pages can have been stored since the push. After a restore, they can
+   *     have given an applied write's version to another change, which only a status call can tell.
+   */
+  void storeResults(Map<Long, MutationResult> results, boolean isDelayed) {
     history.startReplayIfDue();
     Set<String> patients = new LinkedHashSet<>();
     store.runUpdate(
@@ -150,7 +160,7 @@ final class WriteQueue {
                 LocalWrite write = store.getWrites().getWrite(sequence);
                 if (write != null && write.isQueued()) {
                   replayer.recordResult(write, result);
-                  boolean ownsVersion = pushes.ownsVersion(sequence, result);
+                  boolean ownsVersion = !isDelayed && pushes.ownsVersion(sequence, result);
                   replaceWrite(
                       write,
                       excludeReportedPurges(
@@ -160,6 +170,11 @@ final class WriteQueue {
                           result,
                           result.purgedRecords()));
                   patients.add(write.mutation().patient());
+                  LocalWrite answered = store.getWrites().getWriteOrRetained(sequence);
+                  if (isDelayed && answered != null && answered.hasStatus(Status.APPLIED)) {
+                    uncheckedWrites.markUnchecked(answered);
+                    isStatusRequested = true;
+                  }
                 }
               });
           patients.forEach(this::storeDependencyVersions);

@@ -20,6 +20,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Tests that removals and pushes get through while transactions fail. */
 final class FullDiskTest extends ScriptedClientTest {
@@ -143,6 +145,47 @@ final class FullDiskTest extends ScriptedClientTest {
     scheduler.advance(1000);
     assertThat(client.listWrites()).isEmpty();
     assertThat(transport.listOpen(PUSH)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void pushesWriteAgainWhoseUnsavedResultIsFromLostHistory(boolean isReplayStoredFirst) {
+    transport.history = "0";
+    String key = pushWithoutStoringResult();
+    transport.history = "a1";
+    disk.maxRowChanges = isReplayStoredFirst ? Integer.MAX_VALUE : 0;
+    transport.getOpen(PULL).streamPage(createPage("c2", createPulseChange(4, 99)));
+    disk.maxRowChanges = Integer.MAX_VALUE;
+
+    measureDelayMillis(PUSH);
+    if (!isReplayStoredFirst) {
+      assertThat(transport.getOpen(PUSH).request.history()).isEqualTo("0");
+      transport.getOpen(PUSH).respond(409, "{'code':'history_changed'}");
+    }
+
+    assertThat(transport.getOpen(PUSH).request.history()).isEqualTo("a1");
+    assertThat(transport.getOpen(PUSH).getBody()).contains(key, "needsReview");
+    assertThat(notifications).doesNotContain("resolved APPLIED");
+  }
+
+  @Test
+  void checksWriteWhoseVersionArrivedBeforeItsResultWasStored() {
+    String key = pushWithoutStoringResult();
+    disk.maxRowChanges = Integer.MAX_VALUE;
+    transport.getOpen(PULL).streamPage(createPage("c2", createPulseChange(4, 99)));
+
+    measureDelayMillis(STATUS);
+    transport.getOpen(STATUS).respond(200, "{'results':[{'status':'unknown'}]}");
+
+    assertThat(transport.getOpen(PUSH).getBody()).contains(key);
+  }
+
+  private String pushWithoutStoringResult() {
+    startFollowing();
+    String key = writePulse(70);
+    disk.maxRowChanges = 0;
+    transport.getOpen(PUSH).respond(200, "{'results':[{'status':'applied','version':4}]}");
+    return key;
   }
 
   @Test
