@@ -7,3 +7,4 @@ Found by a developer (a model), from a cost that [an earlier fix](bug-gaps-of-la
 - **Fix.** Only the 8 newest late pages without an open request are kept. The newest include those whose confirmation the end of a sync has cancelled.
 - **Cost.** A discarded page is downloaded again.
 - **Test.** `ManyTeamsTest.keepsOnlyTheNewestLatePagesWhoseConfirmationFailed`
+- **TypeScript.** It is unchanged. With over five teams it starts each with a page of 16 KiB, and the same run added 8 MiB.

@@ -8,6 +8,7 @@ import {
   blockForever,
   createOpenStream,
   DEFAULT_HANDLERS,
+  FIRST_PAGE,
   openClient,
   PATIENT,
 } from './support/scripted-client.js';
@@ -63,7 +64,7 @@ async function openClientBeforeGain(
     return confirm();
   };
   const hasPatient = async (patient) => (await client.listPatients()).includes(patient);
-  return { client, requests, hasPatient };
+  return { client, handlers, requests, hasPatient };
 }
 
 const respondWithPage = (page) => () => createPageResponse(encodePage({ hasMore: true, ...page }));
@@ -110,6 +111,30 @@ it('stores a late page and an unrelated removal', async (context) => {
   await client.sync();
   assert.deepEqual([await hasPatient(GAINED_PATIENT), await hasPatient(PATIENT)], [true, false]);
 });
+
+for (const isRepeated of [true, false]) {
+  it(`${isRepeated ? 'keeps its cursor if the server repeats' : 'resyncs if a restore has lost'} an early removal`, async (context) => {
+    const { client, handlers, hasPatient } = await openClientBeforeGain(context, {
+      confirm: respondWithPage({ cursor: 'next', removedPatients: [PATIENT] }),
+    });
+    await client.sync();
+    const cursors = [];
+    handlers.pull = ({ body }) => {
+      const { cursor } = JSON.parse(body);
+      cursors.push(cursor);
+      const removedPatients = isRepeated && cursor === 'gain' ? [PATIENT] : [];
+      return cursor === null
+        ? DEFAULT_HANDLERS.pull()
+        : createPageResponse(encodePage({ cursor: 'next', removedPatients }));
+    };
+
+    await client.sync();
+    await client.sync();
+
+    assert.deepEqual(cursors, isRepeated ? ['gain', 'next'] : ['gain', null, FIRST_PAGE.cursor]);
+    assert.equal(await hasPatient(PATIENT), !isRepeated);
+  });
+}
 
 it('takes no keepalive as a confirmation, and finally pulls again', async (context) => {
   const { client, requests, hasPatient } = await openClientBeforeGain(context, {

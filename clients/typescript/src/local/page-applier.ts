@@ -1,5 +1,5 @@
 import { GapError } from '../errors.js';
-import { hasAllRemovals } from '../protocol/events.js';
+import { hasAllRemovals, isTeamResync } from '../protocol/events.js';
 import type { ChangeEvent, Notice, Page, StateEvent } from '../protocol/events.js';
 import { EncodedOperations } from '../protocol/operations.js';
 import type { Replica, TeamReplica } from './replica.js';
@@ -31,6 +31,15 @@ export function applyPage(
     return { type: 'stale', notices };
   }
   const team = replica.getOrCreateTeam(teamId);
+  const lostRemoval = updateEarlyRemovals(replica, team, page);
+  const recordGap = (patient: string, detail: string): PageOutcome => {
+    replica.updateTeam(team, {
+      cursor: null,
+      gapCursor: team.header.cursor,
+      earlyRemovals: undefined,
+    });
+    return { type: 'gap', notices, error: new GapError(teamId, patient, detail) };
+  };
   for (const event of page.events) {
     if (event.type === 'remove' || event.type === 'resync') {
       notices.push(event);
@@ -38,16 +47,18 @@ export function applyPage(
       if (!replica.teams.has(teamId)) {
         return { type: 'team_removed', notices };
       }
-    } else if (!replica.isPatientPurged(event.patient)) {
+    } else if (lostRemoval === undefined && !replica.isPatientPurged(event.patient)) {
       const gap =
         event.type === 'change'
           ? applyChange(replica, team, event)
           : applyState(replica, team, event);
       if (gap !== undefined) {
-        replica.updateTeam(team, { cursor: null, gapCursor: team.header.cursor });
-        return { type: 'gap', notices, error: new GapError(teamId, event.patient, gap) };
+        return recordGap(event.patient, gap);
       }
     }
+  }
+  if (lostRemoval !== undefined) {
+    return recordGap(lostRemoval, 'the server has not repeated its removal');
   }
   replica.updateTeam(team, {
     cursor: page.cursor,
@@ -66,6 +77,24 @@ export function applyRemovals(replica: Replica, teamId: string, notices: readonl
       applyNotice(replica, team, notice);
     }
   }
+}
+
+/**
+ * Returns a patient whose early removal the server has not repeated, although `page` completes the
+ * removals. A restore has then lost it, and no page would bring the patient back.
+ */
+function updateEarlyRemovals(replica: Replica, team: TeamReplica, page: Page): string | undefined {
+  if (!page.isEarly && !team.header.earlyRemovals) {
+    return undefined;
+  }
+  const patients = new Set(page.events.some(isTeamResync) ? [] : team.header.earlyRemovals);
+  for (const event of page.events) {
+    if (event.type === 'remove' && event.scope === 'patient') {
+      patients[page.isEarly && event.reason !== 'purged' ? 'add' : 'delete'](event.patient);
+    }
+  }
+  replica.updateTeam(team, { earlyRemovals: patients.size > 0 ? [...patients] : undefined });
+  return hasAllRemovals(page) && !page.precedesEarlyPage ? [...patients][0] : undefined;
 }
 
 function applyNotice(replica: Replica, team: TeamReplica, notice: Notice): void {

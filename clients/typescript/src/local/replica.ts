@@ -17,6 +17,8 @@ interface TeamHeader {
   isResyncing: boolean;
   /** The patients with writes that this resync can still bring back. */
   awaitedPatients?: readonly string[] | undefined;
+  /** The patients whose removal is ahead of `cursor`. */
+  earlyRemovals?: readonly string[] | undefined;
 }
 
 /** One team's cursor, and its copies and partly received states by patient ID. */

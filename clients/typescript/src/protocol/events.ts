@@ -83,6 +83,10 @@ export interface Page {
   readonly byteCount: number;
   /** Whether the page has record data, and has arrived after the end of its node's lease. */
   readonly isLate?: boolean;
+  /** Whether the page has only removals that are ahead of its cursor, so a later page repeats them. */
+  readonly isEarly?: boolean;
+  /** Whether the page was received before an early one that is already stored. */
+  readonly precedesEarlyPage?: boolean;
 }
 
 /** Removals come first, so only a page that has nothing else can leave some for the next page. */

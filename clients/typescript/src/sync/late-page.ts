@@ -21,6 +21,7 @@ export class LatePage {
   private readonly patients = new Set<string>();
   private isInvalid = false;
   private requestCount = 0;
+  private hasEarlyPage = false;
 
   /**
    * @param writer is that of the response, and has stored the pages before `page`
@@ -87,7 +88,8 @@ export class LatePage {
     if (!this.isInvalid) {
       // A cursor can stay the same, and the page must not be stored twice.
       this.isInvalid = true;
-      yield [canMakeCurrent ? this.page : { ...this.page, hasMore: true }];
+      const hasMore = this.page.hasMore || !canMakeCurrent;
+      yield [{ ...this.page, hasMore, precedesEarlyPage: this.hasEarlyPage }];
     }
   }
 
@@ -107,7 +109,8 @@ export class LatePage {
     if (page.cursor === null) {
       yield [page];
     } else if (cursor !== null && events.length > 0) {
-      yield [{ events, cursor, hasMore: true, byteCount: 0 }];
+      this.hasEarlyPage = true;
+      yield [{ events, cursor, hasMore: true, byteCount: 0, isEarly: true }];
     }
   }
 }

@@ -12,6 +12,7 @@ import io.epochsync.protocol.PullRequest;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -243,6 +244,9 @@ final class TeamPuller extends RequestLoop {
       handlePage(page);
       return;
     }
+    if (tryRepairLostRemoval(page)) {
+      return;
+    }
     latePage = new LatePage(page, requestGeneration, receivedHistory);
     needsSinglePages = true;
     growSinglePages(page);
@@ -258,8 +262,39 @@ final class TeamPuller extends RequestLoop {
     if (latePage != null) {
       latePage.recordRemovals(receivedPage);
       storeOnlyRemovals(receivedPage);
-      return;
+    } else if (!tryRepairLostRemoval(receivedPage)) {
+      acceptPage(receivedPage);
     }
+  }
+
+  /**
+   * Clears the cursor, as a gap does, if {@code page} completes the removals and the server has not
+   * repeated an early one. A restore has then lost it, and no page would bring its patient back.
+   */
+  private boolean tryRepairLostRemoval(Page page) {
+    Set<String> patients = context.store.listEarlyRemovals(team);
+    if (patients.isEmpty()
+        || isTokenless
+        || storageFailure != null
+        || !PageProcessor.completesRemovals(page)
+        || page.events().stream().anyMatch(UnsavedRemovals::clearsTeam)) {
+      return false;
+    }
+    for (Event event : page.events()) {
+      if (event instanceof Event.RemovePatient removal) {
+        patients.remove(removal.patient());
+      }
+    }
+    if (patients.isEmpty()) {
+      return false;
+    }
+    storeOnlyRemovals(page);
+    context.store.runUpdate(() -> context.store.setCursor(team, null));
+    pauseAfterGap();
+    return true;
+  }
+
+  private void acceptPage(Page receivedPage) {
     growSinglePages(receivedPage);
     // Removals without a token do not make the team current.
     Page page =
@@ -317,7 +352,7 @@ final class TeamPuller extends RequestLoop {
     if (!confirmedPage.isInvalid() && Objects.equals(confirmedPage.history, receivedHistory)) {
       // The page makes the team current only as of its own request.
       requestGeneration = confirmedPage.generation;
-      handlePage(confirmedPage.page);
+      acceptPage(confirmedPage.page);
       handleSuccess(baseUrl, new byte[0]);
     }
   }
@@ -331,10 +366,19 @@ final class TeamPuller extends RequestLoop {
         storePage(page);
       } else if (answeredCursor != null && !removals.isEmpty()) {
         storePage(new Page(removals, answeredCursor, true));
+        context.store.runUpdate(() -> removals.forEach(this::recordEarlyRemoval));
       }
     } catch (StorageException e) {
       latePage = null;
       throw e;
+    }
+  }
+
+  private void recordEarlyRemoval(Event event) {
+    if (event instanceof Event.RemovePatient removal
+        && !context.store.isPatientPurged(removal.patient())
+        && Objects.equals(answeredCursor, context.store.getCursor(team))) {
+      context.store.addEarlyRemoval(team, removal.patient());
     }
   }
 
@@ -369,10 +413,14 @@ final class TeamPuller extends RequestLoop {
       isAtHead = false;
       cancel();
     } else {
-      isAtHead = false;
-      // A server that repeats the gap must not make the client download the team in a busy loop.
-      pause(Math.min(consecutiveGapCount++ * 1000L, context.config.backoff().maxDelayMillis()));
+      pauseAfterGap();
     }
+  }
+
+  /** A server that repeats the gap must not make the client download the team in a busy loop. */
+  private void pauseAfterGap() {
+    isAtHead = false;
+    pause(Math.min(consecutiveGapCount++ * 1000L, context.config.backoff().maxDelayMillis()));
   }
 
   @Override

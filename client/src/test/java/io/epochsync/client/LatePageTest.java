@@ -18,6 +18,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Pages that arrive after the end of their node's lease. */
 final class LatePageTest extends ScriptedClientTest {
@@ -100,6 +101,43 @@ final class LatePageTest extends ScriptedClientTest {
     assertThat(client.listPatients("north")).containsExactly("p2");
     startSync();
     assertThat(transport.getOpen(PULL).getBody()).contains("\"c2\"");
+  }
+
+  @Test
+  void keepsCursorIfServerRepeatsEarlyRemoval() {
+    storeEarlyRemovalAndRestart();
+    CompletableFuture<Void> sync = startSync();
+    transport.getOpen(PULL).respond(createPage("c3", createRemoval("p1")));
+    assertSucceeded(sync);
+    assertThat(storage.load().copies()).hasSize(1);
+    sync = startSync();
+    transport.getOpen(PULL).respond(createPage("c3"));
+    assertSucceeded(sync);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void resyncsIfRestoreHasLostEarlyRemoval(boolean isLate) {
+    storeEarlyRemovalAndRestart();
+    CompletableFuture<Void> sync = startSync();
+    scheduler.advance(isLate ? LEASE_END_MILLIS + 1 : 0);
+    respondWithLease(createPage("c3", createPulseChange(1, 70)));
+    scheduler.advance(0);
+    assertThat(client.getPatient("p1")).isEmpty();
+    assertThat(transport.getOpen(PULL).getBody()).doesNotContain("cursor");
+    transport.getOpen(PULL).respond(createPage("c4", INITIAL_SYNC, createState("p1", 1)));
+    assertSucceeded(sync);
+    assertThat(client.listPatients("north")).containsExactly("p1");
+    assertThat(storage.load().copies()).hasSize(1);
+  }
+
+  private void storeEarlyRemovalAndRestart() {
+    CompletableFuture<Void> sync = startSync();
+    respondLate(GAIN);
+    getConfirmation().respond(new Page(List.of(createRemoval("p1")), "c3", true));
+    assertSucceeded(sync);
+    client.close();
+    openClient();
   }
 
   @Test

@@ -30,6 +30,9 @@ public final class LocalStore implements ReplicaStore {
   /** Compaction waits until one in this many copies is due. */
   private static final int COMPACTION_BATCH_DIVISOR = 2;
 
+  /** No patient reaches this version. */
+  private static final long EARLY_REMOVAL_VERSION = Long.MAX_VALUE;
+
   private static final class Team {
     final Map<String, PatientCopy> copies = new HashMap<>();
     final Map<String, PatientCopy> partialStates = new HashMap<>();
@@ -331,6 +334,26 @@ public final class LocalStore implements ReplicaStore {
     state.version = version;
     deleteCopy(getCache().getOrCreateTeam(team).partialStates.put(patient, state));
     getCache().dirtyCopies.add(state);
+  }
+
+  /**
+   * Records that the removal of {@code patient} is ahead of the team's cursor, until a page repeats
+   * it or resyncs the team. The record is an empty partial state, which those events delete.
+   */
+  public void addEarlyRemoval(String team, String patient) {
+    beginState(team, patient, EARLY_REMOVAL_VERSION);
+  }
+
+  /** Returns the patients of {@link #addEarlyRemoval} whose removal no page has repeated. */
+  public Set<String> listEarlyRemovals(String team) {
+    Team entry = getCache().teams.get(team);
+    Set<String> patients = new HashSet<>();
+    if (entry != null) {
+      entry.partialStates.values().stream()
+          .filter(state -> state.version == EARLY_REMOVAL_VERSION)
+          .forEach(state -> patients.add(state.patient));
+    }
+    return patients;
   }
 
   @Override
