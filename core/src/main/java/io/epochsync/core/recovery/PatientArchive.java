@@ -25,6 +25,7 @@ import io.epochsync.protocol.Operation;
 import io.epochsync.protocol.Operations;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -273,6 +274,10 @@ final class PatientArchive {
             ? entry.key().substring(HeldWrite.COPY_KEY_PREFIX.length())
             : entry.key();
     if (entry.kind() == JournalEntry.Kind.APPLIED && !key.equals(entry.key())) {
+      // The purge of the original leaves its copy in the chart, so it must not erase this write.
+      if (purgedRecords.contains(HeldWrite.createPurgeId(key))) {
+        key = "copy-" + HexFormat.of().toHexDigits(hashes.hashText(key));
+      }
       lostCopyKeys.add(key);
     }
     return switch (entry.kind()) {

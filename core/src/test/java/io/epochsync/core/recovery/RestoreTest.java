@@ -203,6 +203,36 @@ final class RestoreTest {
 
   @Test
   void keepsAWriteHeldWhoseCopyFollowsAMissingChange() {
+    copyWriteAfterGap();
+    archive.addAll(exporter.readStream(SOUTH.partition()));
+    archive.addAll(exporter.readStream(3));
+
+    restoreArchive();
+
+    assertThat(getHome(NEW_SOUTH).getHeldTotals().getUndecidedCount()).isEqualTo(1);
+  }
+
+  @Test
+  void holdsACopyThatFollowsAMissingChangeAfterThePurgeOfItsOriginal() {
+    copyWriteAfterGap();
+    cluster.purgePatient(patient, HeldWrite.createPurgeId("k"));
+    archive.addAll(exporter.readStream(SOUTH.partition()));
+    archive.addAll(exporter.readStream(3));
+
+    restoreArchive();
+    restored.purgePatient(patient, HeldWrite.createPurgeId("k"));
+
+    List<HeldWrite> writes = getHome(NEW_SOUTH).listHeldWrites();
+    assertThat(writes).singleElement().extracting(HeldWrite::key).isNotEqualTo("k");
+    List<String> keys = List.of(writes.getFirst().key());
+    restored.commitCommand(
+        NEW_SOUTH.partition(),
+        new Command.Review(
+            "south", patient, Command.Review.Action.COPY, keys, null, "admin", null, 2));
+    assertThat(readRecordIds(NEW_SOUTH)).contains("copied");
+  }
+
+  private void copyWriteAfterGap() {
     var after = List.of(new Dependency("unknown", Dependency.UNACKNOWLEDGED, List.of(), List.of()));
     Operations operations = createWrite("copied").operations();
     cluster.writeMutation(
@@ -214,12 +244,6 @@ final class RestoreTest {
         SOUTH.partition(),
         new Command.Review(
             "south", patient, Command.Review.Action.COPY, List.of("k"), null, "admin", null, 1));
-    archive.addAll(exporter.readStream(SOUTH.partition()));
-    archive.addAll(exporter.readStream(3));
-
-    restoreArchive();
-
-    assertThat(getHome(NEW_SOUTH).getHeldTotals().getUndecidedCount()).isEqualTo(1);
   }
 
   @Test
