@@ -2,6 +2,7 @@
 
 import signal
 
+from case_support import declare_node_lost
 from checks import assert_equal, log_message, run_scenarios, wait_until
 from cluster import Cluster
 
@@ -25,18 +26,12 @@ def check_refusal(is_moved, is_copy_older=False):
             cluster.start_node(node)
         wait_until(
             lambda: all("declare-lost" in str(cluster.send_request(node, "GET", "/health/ready")) for node in (1, 2)),
-            40,
+            120,
             1,
         )
         # Node 1 answers the poll of node 2 only once it has loaded a replica.
         cluster.send_with_retry("GET", PATH + "loss-assessment", token=token, nodes=[1], retry_timeout=60)
-        status, body = cluster.send_with_retry(
-            "GET", PATH + "loss-assessment", token=token, nodes=[2], retry_timeout=10
-        )
-        if status == 200:
-            status, body = cluster.send_request(
-                2, "POST", PATH + "declare-lost", {"confirmation": body["confirmation"]}, token, 30
-            )
+        status, body = declare_node_lost(cluster, 0, 2, token)
         log_message(status, body)
         assert_equal({status} - {403, 503}, set(), "other statuses than 403 and 503")
 

@@ -2,7 +2,7 @@
 
 import signal
 
-from case_support import create_patients, write_markers
+from case_support import create_patients, declare_node_lost, write_markers
 from checks import assert_equal, assert_true, run_scenarios, wait_until
 from restorable_cluster import RestorableCluster
 
@@ -26,10 +26,7 @@ def check_declaration(settings):
             return [cluster.send_request(node, "GET", "/health/ready") for node in cluster.nodes]
 
         wait_until(lambda: all("declare-lost" in str(entry) for entry in list_readiness()), 90, 0.5)
-        path = f"cluster/nodes/{LOST_NODE}/"
-        status, body = cluster.send_with_retry("GET", f"/v1/admin/{path}loss-assessment", retry_timeout=60)
-        assert_equal(status, 200, "status of the loss assessment")
-        cluster.call_admin("POST", path + "declare-lost", {"confirmation": body["confirmation"]})
+        assert_equal(declare_node_lost(cluster, LOST_NODE, 0)[0], 200, "status of declare-lost")
         assert_true(wait_until(lambda: cluster.call_admin("GET", "cluster")["isClosed"], 90, 0.5), "isClosed is false")
         cluster.call_admin("POST", "cluster/open")
         for team, marker in zip(teams, markers, strict=True):
