@@ -19,11 +19,20 @@ def check_audit(user, is_member):
     assert_equal(actions, expected, "the audit events")
 
 
+def check_repeated_revokes():
+    for source_version in (1, 1, 2):
+        for team in ("north", "south"):
+            cluster.call_admin("DELETE", f"teams/{team}/members/visitor", {"sourceVersion": source_version})
+    events = cluster.call_admin("GET", "audit?user=visitor")["events"]
+    assert_equal(sorted(event["teams"] for event in events), [["north"], ["south"]], "teams of the audit events")
+
+
 with Cluster(heap="400m", partition_count=2, node_count=1, replica_count=1) as cluster:
-    cluster.create_teams(["north"], "nurse")
+    cluster.create_teams(["north", "south"], "nurse")
     run_scenarios(
         {
             "a revoke of a reviewer without membership": functools.partial(check_audit, "reviewer", False),
+            "repeated revokes in two teams": check_repeated_revokes,
             "control: a revoke of a member": functools.partial(check_audit, "member", True),
         }
     )

@@ -390,7 +390,7 @@ final class AccessRules {
       AccessOperation.SetMembership membership, UserEntry previous, UserEntry current) {
     return featureLevel.getAsInt() >= FeatureLevel.ATOMIC_CALLS
         && !membership.isMember()
-        && !current.listRevokedTeams().equals(previous.listRevokedTeams());
+        && !previous.listRevokedTeams().containsAll(current.listRevokedTeams());
   }
 
   /**
