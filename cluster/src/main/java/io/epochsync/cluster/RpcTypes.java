@@ -57,6 +57,7 @@ public final class RpcTypes {
   // Handoffs that wait for disk space.
   public static final int FIND_URGENT_REQUEST = 190;
   public static final int FIND_ANNOUNCED_HOME = 191;
+  public static final int FIND_LAGGING_COPY = 192;
 
   // Erasure and reports.
   public static final int READ_PURGE_BACKLOG = 64;

@@ -142,23 +142,26 @@ final class WaitingHandoffTest {
     assertThat(assignment).isNotDone();
   }
 
-  /** Expects the failure of a known issue. */
   @Test
-  void statusCallIsNotYetAnsweredByANewHomeWhoseMirrorsWait() {
+  void statusCallIsAnsweredByANewHomeWhoseMirrorsWait() {
+    Mutation applied = Mutation.of("applied", "large", Operations.of(Operation.create("visit")));
+    scenario.awaitResult(
+        scenario.cluster.pushMutations(scenario.leader, Scenario.NURSE, List.of(applied)));
+    List<WriteStatus> expected = readStatuses();
+    assertThat(expected.getFirst().result().status()).isEqualTo(MutationResult.Status.APPLIED);
     String[] teams = IntStream.range(0, 16).mapToObj(index -> "t" + index).toArray(String[]::new);
     for (String team : teams) {
       scenario.awaitResult(scenario.administrator.createTeam(team));
     }
     CompletableFuture<?> assignment = startHandoff(teams);
-    assertThat(readStatuses()).allMatch(status -> status.result() == null);
+    assertThat(readStatuses()).isEqualTo(expected);
 
     // Only the new home's copy fits.
     setSpareBytes(50 << 20);
     scenario.scheduler.runFor(5_000);
 
     assertThat(assignment).isNotDone();
-    assertThat(readStatuses())
-        .allMatch(status -> status.result().status() == MutationResult.Status.RETRY);
+    assertThat(readStatuses()).isEqualTo(expected);
   }
 
   /** Expects the failure of a known issue. */

@@ -135,6 +135,7 @@ final class ShardDataPlane implements DataPlane {
           PurgeSearch.SEARCH,
           Purges.FIND_DISCARDED_WRITE,
           StatusJob.READ,
+          StatusJob.FIND_LAGGING_COPY,
           Retention.TRUNCATE,
           NodeExportService.START_SNAPSHOT,
           NodeExportService.READ_SETTING,

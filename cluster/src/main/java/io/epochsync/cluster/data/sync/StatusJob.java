@@ -54,6 +54,22 @@ public final class StatusJob {
           (replica, query) ->
               replica.getGroup().confirmLeadership().thenCompose(_ -> readAtHome(replica, query)));
 
+  public static final PartitionCall<VersionQuery, Boolean> FIND_LAGGING_COPY =
+      PartitionCall.createQuery(
+          RpcTypes.FIND_LAGGING_COPY,
+          VersionQuery.class,
+          Boolean.class,
+          (state, query) ->
+              query.teams.stream()
+                  .map(team -> state.findCopy(team, query.patient))
+                  .anyMatch(copy -> copy != null && copy.getVersion() < query.version));
+
+  /**
+   * A pending home is usually activated within this time. Only then does a job depend on the
+   * partitions of the patient's former teams.
+   */
+  private static final long ACTIVATION_TIMEOUT_MILLIS = 1_000;
+
   /** The results of one call list at most this many purged records that it has not named. */
   private static final int MAX_UNNAMED_RECORDS = 20_000;
 
@@ -64,7 +80,7 @@ public final class StatusJob {
       new WriteStatus(MutationResult.refused(MutationResult.Reason.WRITE_PURGED), List.of());
   private static final WriteStatus RETRY =
       new WriteStatus(MutationResult.refused(MutationResult.Reason.UNAVAILABLE), List.of());
-  private static final Answer MOVING = new Answer(List.of());
+  private static final Answer MOVING = new Answer(List.of(), null);
 
   private final EventLoop loop;
   private final PartitionRouter router;
@@ -75,13 +91,30 @@ public final class StatusJob {
   private final Map<Integer, CompletableFuture<Void>> lastReadsByPartition = new HashMap<>();
   private final List<WriteStatus> statuses;
   private final long deadlineMillis;
+  private final long activationDeadlineMillis;
 
-  /** A write that names no purged record gets at most {@code maxPurgedCount} record IDs. */
+  /**
+   * A write that names no purged record gets at most {@code maxPurgedCount} record IDs.
+   *
+   * @param checksCopies whether the caller accepts an answer with a {@code requiredVersion}
+   */
   record Query(
-      PatientLocation location, Author author, List<WriteQuery> writes, int maxPurgedCount) {}
+      PatientLocation location,
+      Author author,
+      List<WriteQuery> writes,
+      int maxPurgedCount,
+      boolean checksCopies) {}
 
-  /** {@code statuses} is empty if the home is moving. */
-  record Answer(List<WriteStatus> statuses) {}
+  /**
+   * {@code statuses} is empty if the home is moving.
+   *
+   * @param requiredVersion unless it is null, the answer holds only if no team has a copy with a
+   *     lower version
+   */
+  record Answer(List<WriteStatus> statuses, @Nullable Long requiredVersion) {}
+
+  /** Asks whether one of {@code teams} has a copy of {@code patient} below {@code version}. */
+  record VersionQuery(String patient, List<String> teams, long version) {}
 
   StatusJob(
       EventLoop loop,
@@ -97,6 +130,7 @@ public final class StatusJob {
     this.writes = writes;
     statuses = new ArrayList<>(Collections.nCopies(writes.size(), RETRY));
     deadlineMillis = loop.getMonotonicMillis() + config.requestTimeoutMillis();
+    activationDeadlineMillis = loop.getMonotonicMillis() + ACTIVATION_TIMEOUT_MILLIS;
     for (int index = 0; index < writes.size(); index++) {
       indexesByPatient
           .computeIfAbsent(writes.get(index).patient(), _ -> new ArrayList<>())
@@ -204,10 +238,46 @@ public final class StatusJob {
             location,
             new Author(caller.user(), caller.device()),
             queried,
-            Math.max(1, MAX_UNNAMED_RECORDS / writes.size()));
+            Math.max(1, MAX_UNNAMED_RECORDS / writes.size()),
+            loop.getMonotonicMillis() >= activationDeadlineMillis);
     return router
         .callLeader(location.getPartition(), READ, query)
-        .thenApply(answer -> answer.statuses.isEmpty() ? Optional.empty() : Optional.of(answer));
+        .thenCompose(
+            answer ->
+                (answer.requiredVersion == null
+                        ? CompletableFuture.completedFuture(answer.statuses.isEmpty())
+                        : hasLaggingCopy(location.patient(), answer.requiredVersion))
+                    .thenApply(isMoving -> isMoving ? Optional.empty() : Optional.of(answer)));
+  }
+
+  /**
+   * A former team serves its copy until it has evicted it. A team without a copy does not lag,
+   * because a patient takes no write while a handoff is pending.
+   */
+  private CompletableFuture<Boolean> hasLaggingCopy(String patient, long version) {
+    return directories
+        .readPatients(List.of(patient))
+        .thenCompose(
+            entries -> {
+              PatientEntry entry = entries.get(patient);
+              if (entry == null) {
+                return CompletableFuture.completedFuture(List.of(true));
+              }
+              Map<Integer, List<String>> teamsByPartition =
+                  entry.getCurrentAndFormerTeams().stream()
+                      .collect(
+                          Collectors.groupingBy(
+                              TeamRef::partition,
+                              Collectors.mapping(TeamRef::name, Collectors.toList())));
+              return Futures.callAll(
+                  teamsByPartition.entrySet(),
+                  teams ->
+                      router.callLeader(
+                          teams.getKey(),
+                          FIND_LAGGING_COPY,
+                          new VersionQuery(patient, teams.getValue(), version)));
+            })
+        .thenApply(answers -> answers.contains(true));
   }
 
   private static CompletableFuture<Answer> readAtHome(PartitionReplica replica, Query query) {
@@ -221,7 +291,7 @@ public final class StatusJob {
    * A new home is pending until the mirrors have the writes of the former one. The source of a
    * handoff has sent those itself, but {@link #awaitMirrors} omits a mirror that it has just lost.
    */
-  private static boolean canAnswer(
+  private static boolean canConfirmDelivery(
       PartitionReplica replica, PatientLocation location, PatientCopy copy) {
     return copy.getRole() == PatientCopy.Role.HOME
         || location.transfer() != null
@@ -243,12 +313,16 @@ public final class StatusJob {
 
   private static CompletableFuture<Answer> readCopy(
       PartitionReplica replica, Query query, @Nullable PatientCopy copy) {
-    if (copy == null || !replica.isLeader() || !canAnswer(replica, query.location, copy)) {
+    if (copy == null || !replica.isLeader()) {
+      return CompletableFuture.completedFuture(MOVING);
+    }
+    boolean confirmsDelivery = canConfirmDelivery(replica, query.location, copy);
+    if (!confirmsDelivery && !query.checksCopies) {
       return CompletableFuture.completedFuture(MOVING);
     }
     ContentSnapshot snapshot = copy.createSnapshot();
     long loadBytes = copy.estimateLoadBytes();
-    Function<PatientImage, Answer> reader = createReader(copy, query);
+    Function<PatientImage, Answer> reader = createReader(copy, query, confirmsDelivery);
     return awaitMirrors(replica, copy)
         .thenCompose(
             _ ->
@@ -273,7 +347,8 @@ public final class StatusJob {
   }
 
   /** Returns a function that a worker can run, because it no longer uses {@code copy}. */
-  private static Function<PatientImage, Answer> createReader(PatientCopy copy, Query query) {
+  private static Function<PatientImage, Answer> createReader(
+      PatientCopy copy, Query query, boolean confirmsDelivery) {
     List<WriteQuery> writes = query.writes;
     long keyHorizonMillis = copy.getKeyHorizonMillis();
     Set<String> purgedKeys =
@@ -309,6 +384,7 @@ public final class StatusJob {
                                     write.key(),
                                     write.streamRecords()))
                     .map(status -> status.equals(PATIENT_PURGED) ? emptied : status)
-                    .toList());
+                    .toList(),
+                confirmsDelivery ? null : version);
   }
 }
