@@ -148,6 +148,35 @@ final class HeldListingTest {
     assertThat(refusal).hasMessageContaining("a replica started during the call");
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {-10_000, -120_000})
+  void listingIsCompleteIfASlowClockHasDatedTheEndOfAHandoff(long clockErrorMillis) {
+    scenario = new Scenario(new ClusterShape(3, 3, 1, 1 << 20, 1L << 30, Long.MAX_VALUE, 300_000));
+    scenario.awaitResult(scenario.administrator.createTeam("west"));
+    SimulatedNode source = findTeamLeader("north");
+    SimulatedNode newHome = findTeamLeader("south");
+    SimulatedNode observer = findTeamLeader("west");
+    List<String> patients = List.of("p1", "p2", "p3", "p4", "p5", "p6");
+    patients.forEach(this::holdWrite);
+    source.setClockError(clockErrorMillis);
+    // A listing is refused if it takes longer than a replica has run.
+    scenario.scheduler.runFor(30_000);
+    scenario.cluster.getNetwork().blockLink(observer.getMachine(), source.getMachine());
+    var listing = listHeldKeys(observer, null, null);
+    var counts = describeCounts(observer, null);
+    scenario.scheduler.runFor(100);
+    Administrator administrator = new Administrator(scenario.cluster, List.of(newHome));
+    patients.forEach(patient -> administrator.assignPatient(patient, List.of("south")));
+    scenario.scheduler.runFor(500);
+
+    // As for a new leader with a correct clock.
+    source.setClockError(0);
+    scenario.cluster.getNetwork().unblockLinks();
+
+    assertThat(scenario.awaitResult(listing)).hasSameSizeAs(patients);
+    assertThat(scenario.awaitResult(counts)).startsWith(patients.size() + " [");
+  }
+
   private SimulatedNode findTeamLeader(String team) {
     scenario.awaitResult(scenario.administrator.setMembership(team, Scenario.NURSE.user(), true));
     return scenario

@@ -12,8 +12,6 @@ import io.epochsync.core.store.Prefetch;
 import io.epochsync.core.store.RowValue;
 import io.epochsync.core.store.Store;
 import io.epochsync.core.store.Table;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -29,15 +27,11 @@ public final class HeldListing {
   private static final RecordCodec<TeamRow> TEAM_CODEC = RecordCodec.of(TeamRow.class);
   private static final String TEAM_MAP = "teams";
 
-  /** Exceeds the duration of a query of all partitions. */
-  private static final long DEPARTURE_RETENTION_MILLIS = 60_000;
-
   private static final long MAX_UNMIGRATED_BYTES = 1 << 20;
 
   private final Partition partition;
   private final PagedMap<Row, RowValue<Row>> rows;
   private final PagedMap<TeamRow, RowValue<TeamRow>> teamRows;
-  private final Deque<Departure> departures = new ArrayDeque<>();
 
   /**
    * A patient whose held writes {@code teams} review.
@@ -50,13 +44,6 @@ public final class HeldListing {
       List<String> teams,
       @Nullable Long handoffId,
       HeldTotals totals) {}
-
-  /** The end of the handoff that removed {@code entry}, at the time of its log entry. */
-  public record Departure(Entry entry, long timeMillis) {
-    boolean isExpired(long nowMillis) {
-      return nowMillis - timeMillis > DEPARTURE_RETENTION_MILLIS;
-    }
-  }
 
   /** An entry in the queue of {@code team}. */
   private record TeamRow(String team, Entry entry) {
@@ -92,11 +79,6 @@ public final class HeldListing {
     return streamFrom(teamRows, createTeamKey(team, firstPatient))
         .takeWhile(row -> row.team.equals(team))
         .map(TeamRow::entry);
-  }
-
-  /** Returns the recent departures since this replica was loaded. */
-  public Stream<Departure> streamDepartures(long nowMillis) {
-    return departures.stream().filter(departure -> !departure.isExpired(nowMillis));
   }
 
   /** Returns whether the team {@code home} has the copy with the held writes of {@code patient}. */
@@ -188,14 +170,11 @@ public final class HeldListing {
     }
   }
 
-  void finishHandoff(String patient, long handoffId, long timeMillis) {
+  void finishHandoff(String patient, long handoffId) {
     Row row = findRow(patient);
     if (row != null && Objects.equals(Objects.requireNonNull(row.entry).handoffId, handoffId)) {
       removeRow(row);
-      departures.addLast(new Departure(row.entry, timeMillis));
-      while (departures.getFirst().isExpired(timeMillis)) {
-        departures.removeFirst();
-      }
+      partition.listener.onDeparture(row.entry);
     }
   }
 

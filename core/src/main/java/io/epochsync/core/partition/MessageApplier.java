@@ -164,12 +164,12 @@ final class MessageApplier {
   /**
    * A home that keeps the patient reports only now, so that no later operation can overtake this.
    */
-  void endHandoff(long id, boolean isCanceled, long timeMillis) {
+  void endHandoff(long id, boolean isCanceled) {
     Handoff.Plan plan = partition.getOutgoingHandoffs().removeHandoff(id);
     if (plan == null) {
       return;
     }
-    partition.getHeldListing().finishHandoff(plan.patient(), id, timeMillis);
+    partition.getHeldListing().finishHandoff(plan.patient(), id);
     if (isCanceled) {
       withdrawMirrors(plan);
     }

@@ -625,9 +625,8 @@ public final class Partition {
       case Command.StageChunk stage -> {
         return incomingHandoffs.stageChunk(stage, messageApplier::adoptContent);
       }
-      case Command.FinishHandoff finish ->
-          messageApplier.endHandoff(finish.id(), false, timeMillis);
-      case Command.CancelHandoff cancel -> messageApplier.endHandoff(cancel.id(), true, timeMillis);
+      case Command.FinishHandoff finish -> messageApplier.endHandoff(finish.id(), false);
+      case Command.CancelHandoff cancel -> messageApplier.endHandoff(cancel.id(), true);
       case Command.StartTerm start ->
           timeline.startTerm(
               new Timeline.Position(start.timelineId(), appliedIndex),

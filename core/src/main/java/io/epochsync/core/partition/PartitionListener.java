@@ -30,4 +30,7 @@ public interface PartitionListener extends Directory.Listener {
 
   /** The leader must send the content of {@code handoff}, and then commit its end. */
   void onHandoffStarted(Handoff handoff);
+
+  /** The end of a handoff has removed {@code entry} from the listing of held writes. */
+  void onDeparture(HeldListing.Entry entry);
 }

@@ -16,6 +16,7 @@ import io.epochsync.core.memory.NativeMemory;
 import io.epochsync.core.memory.Payload;
 import io.epochsync.core.message.Outbox;
 import io.epochsync.core.model.Author;
+import io.epochsync.core.partition.HeldListing;
 import io.epochsync.core.partition.Partition;
 import io.epochsync.core.partition.PartitionConfig;
 import io.epochsync.core.partition.PartitionListener;
@@ -221,4 +222,7 @@ public final class TestReplica implements BuildCache, PartitionListener {
 
   @Override
   public void onHandoffStarted(Handoff handoff) {}
+
+  @Override
+  public void onDeparture(HeldListing.Entry entry) {}
 }

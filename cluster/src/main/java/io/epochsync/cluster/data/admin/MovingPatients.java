@@ -68,18 +68,16 @@ final class MovingPatients {
 
   /** Must be called after the entries of the answer were read. */
   static Departures listDepartures(PartitionReplica replica, Predicate<HeldListing.Entry> filter) {
-    long nowMillis = replica.loop.getWallMillis();
+    long nowMillis = replica.loop.getMonotonicMillis();
     List<Departure> items =
         replica
-            .getState()
-            .getHeldListing()
-            .streamDepartures(nowMillis)
+            .departures
+            .streamDepartures()
             .filter(departure -> filter.test(departure.entry()))
             .map(
                 departure ->
                     new Departure(
-                        departure.entry().patient(),
-                        Math.max(0, nowMillis - departure.timeMillis())))
+                        departure.entry().patient(), nowMillis - departure.monotonicMillis()))
             .toList();
     return new Departures(items, replica.getStateMachine().getStateAgeMillis());
   }

@@ -24,6 +24,7 @@ import io.epochsync.core.directory.Directory;
 import io.epochsync.core.message.Outbox;
 import io.epochsync.core.model.Hashes;
 import io.epochsync.core.model.PartitionTable;
+import io.epochsync.core.partition.HeldListing;
 import io.epochsync.core.partition.Partition;
 import io.epochsync.core.partition.PartitionListener;
 import io.epochsync.core.patient.Handoff;
@@ -50,6 +51,7 @@ public final class PartitionReplica implements DataPlane.Replica, PartitionListe
   public final SendGate gate;
   public final PageMemory pageMemory;
   public final TeamWatchers watchers;
+  public final RecentDepartures departures;
 
   final ClusterView view;
   private final PartitionTable<PartitionReplica> replicas;
@@ -96,6 +98,7 @@ public final class PartitionReplica implements DataPlane.Replica, PartitionListe
     leases = new LeaseHolder(loop, view, config, router, partition, appliedIndex);
     gate = new SendGate(loop, config, leases, appliedIndex);
     watchers = new TeamWatchers(loop, shardWaiters);
+    departures = new RecentDepartures(loop);
     loader = new StateLoader(loop, caches, loads, this);
     stateMachine =
         new PartitionStateMachine(
@@ -179,6 +182,11 @@ public final class PartitionReplica implements DataPlane.Replica, PartitionListe
     if (leadership != null) {
       leadership.handoffs.scheduleHandoff(handoff);
     }
+  }
+
+  @Override
+  public void onDeparture(HeldListing.Entry entry) {
+    departures.addDeparture(entry);
   }
 
   @Override
