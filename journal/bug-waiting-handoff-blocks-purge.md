@@ -16,5 +16,9 @@ An independent tester (a model) found it. With 300 MiB free, a patient of 900 kB
 - **Cost.** A command, three messages, two operations and a field of a directory entry in the stored format. Two calls of one patient that overlap can be answered out of their order.
 - **Open.** A purge of a patient whose home moves needs the space for that one copy: with three nodes, 112 MiB and six times its size. L11 promises that "purges continue" in a shortage,
   down to the 256 MiB below which release 0.3.0 accepted no log entry. So it is broken for a patient above 24 MiB. The purge gets 503, and finishes when the copy fits.
-  `WaitingHandoffTest.purgeOfAMovingPatientDoesNotYetContinueWithoutSpaceForItsCopy` expects that. Giving an urgent handoff the shares of all nodes was assessed by reading, and rejected:
-  no measurement of the disk includes the memtables, so concurrent handoffs could fill it and stop revokes, and the largest patient would still not fit.
+  `WaitingHandoffTest.purgeOfAMovingPatientDoesNotYetContinueWithoutSpaceForItsCopy` expects that.
+- **Failed attempt.** An urgent handoff borrowed the unused shares of all nodes, which needs only twice the patient's size. Each node announced its reservations, and a borrower started after 2 to 4 s without a conflict.
+  With three nodes and 256 MiB free on each, the purge of a moving patient of 63 MB then got 200 after 6.5 s. But the copies took nodes below 256 MiB, where they miss log entries, and their disks then went on filling, probably with snapshots.
+  With three such patients, two of the three disks reached 0 bytes in one run, and the purges were not erased 60 s later. In a second run they reached 40 and 63 MiB. The same purges without moves never left less than 254 MiB.
+  A full majority stops the revokes of all patients, which is worse than one waiting purge, so it was undone.
+- **Left to try.** Withdrawing the new home's copy if the directory's next change is a purge of the whole patient without a legal hold. It needs no space, but a wrong prediction loses the only copy, and purges of records would still wait.

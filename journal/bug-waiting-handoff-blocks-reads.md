@@ -9,17 +9,22 @@ A developer (a model) noted it in the [fix for backups](bug-waiting-handoff-bloc
 - **Test.** `WaitingHandoffTest.statusCallIsAnswered`, whose four inputs failed before the fix.
 - **Cost.** Two more calls between nodes for a moving patient.
 
-## Open: a new home that has its copy while its mirrors wait
+## A new home that has its copy while its mirrors wait
 
-An independent tester (a model) found this gap in the fix. That patient's statuses are `retry` after 8 s, until the mirrors' copies fit. The new home is pending and has no handoff,
-so it cannot tell whether the former home's last writes have reached the retained mirrors, and `applied` would break D3 if they have not.
-`WaitingHandoffTest.statusCallIsNotYetAnsweredByANewHomeWhoseMirrorsWait` expects the failure. No fix was tried, for lack of time to test one. Left to try: ask the partition of each
-current and former team for the version of its copy, and answer if none is behind.
+An independent tester (a model) found this gap in the fix. That patient's statuses were `retry` after 8 s, until the mirrors' copies fit.
+
+- **Cause.** The new home is pending and has no handoff, so it cannot tell whether the former home's last writes have reached the mirrors. `applied` would break D3 if they have not.
+- **Fix.** After 1 s, the call accepts the answer of a pending home, unless a current or former team has a copy with a lower version.
+- **Tests.** `WaitingHandoffTest.statusCallIsAnsweredByANewHomeWhoseMirrorsWait` failed before the fix, and `PendingHomeStatusTest` fails without the comparison of versions. The tester's script then got `applied` after 1.0 to 1.1 s.
+- **Cost.** Such a call takes 1 s, and needs the partitions of the patient's former teams.
 
 ## Open: reviewers' reads, decisions and dry runs
 
 They get 503 until the new home has its copy. An administrator's token can read the held write meanwhile. Nothing is lost or leaked.
-`WaitingHandoffTest.reviewersReadIsNotYetServedByTheFormerHome` expects the failure. Two fixes were assessed by reading, and not made:
+`WaitingHandoffTest.reviewersReadIsNotYetServedByTheFormerHome` expects the failure.
 
-- Serving the evicted copy. A reviewer's loss of access does not fence the former home, so that would trade an outage for a leak.
-- `AwaitHome`, which lets the handoff use the reserve. Each repeated read would queue an operation in the patient's directory, and use the space that purges need.
+- **Failed attempt.** `PatientRead` served the evicted copy, and registered the former home's partition for the reviewer's revokes. The review then entered the gate in the simulation. It was undone, because
+  the patient's next move does not fence that partition, and can be acknowledged before the source learns of the handoff's end (`HeldListingTest.sourceThatMissesTheEndOfItsHandoffDoesNotReportOutdatedTeams` forces that order).
+  A stalled review could then reach a team that has lost the patient. Three simulated runs that isolated the reviewer's node showed no such leak, but no rule excludes it.
+- **Rejected.** `AwaitHome`, which lets the handoff use the reserve. Each repeated read would queue an operation in the patient's directory, and [use the space](bug-waiting-handoff-blocks-purge.md) that purges need.
+- **Left to try.** A log entry at the source that ends the reviews of the evicted copy, and its fence, before the last chunk. Decisions change the copy, so they would still wait. No fix was tried for dry runs.
