@@ -9,7 +9,7 @@ import { openBundlePage } from './support/browser.js';
 import { createEdit, waitUntil } from './support/cluster.js';
 import { createTemporaryDirectory, readFixture } from './support/files.js';
 import { getReleasedFile } from './support/released-content.js';
-import { createPageResponse, decodeBase64 } from './support/responses.js';
+import { createPageResponse, decodeBase64, encodePage } from './support/responses.js';
 import {
   blockForever,
   createRemovalResponse,
@@ -122,6 +122,28 @@ for (const [description, faults] of [
     assert.ok(![...(await store.readMetadata()).values()].join().includes(`"${PATIENT}"`));
   });
 }
+
+// Expected to fail: see the known issues in the README.
+it('does not yet undo an uncommitted removal that a restore has lost', async (context) => {
+  const store = await openSqliteStore(':memory:');
+  const handlers = {};
+  const client = await openClient(context, handlers, { store });
+  await client.sync();
+  store.commit = failCall;
+  handlers.pull = createRemovalResponse;
+  await assert.rejects(client.sync(), { name: 'StoreError' });
+  delete store.commit;
+
+  // The restored team has the patient, and nothing after the stored cursor.
+  handlers.pull = ({ body }) => {
+    const { cursor } = JSON.parse(body);
+    return cursor === null ? DEFAULT_HANDLERS.pull() : createPageResponse(encodePage({ cursor }));
+  };
+  await client.sync();
+
+  const patients = await client.listPatients();
+  assert.throws(() => assert.ok(patients.includes(PATIENT)), assert.AssertionError);
+});
 
 it('hides all teams after a restart with an uncommitted removal, until they are pulled', async (context) => {
   const path = join(createTemporaryDirectory(), 'store.db');

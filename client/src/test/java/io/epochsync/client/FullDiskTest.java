@@ -50,6 +50,32 @@ final class FullDiskTest extends ScriptedClientTest {
     assertThat(storage.hasMarker(Storage.Marker.UNSAVED_REMOVALS)).isFalse();
   }
 
+  /** Expected to fail: see the known issues in the README. */
+  @Test
+  void removalThatARestoreHasLostIsNotYetUndone() {
+    disk.maxRowChanges = 0;
+    CompletableFuture<Void> sync = startSync();
+    transport.getOpen(PULL).respond(createPage("c2", createRemoval("p1")));
+    assertFailed(sync, "disk is full");
+    disk.maxRowChanges = Integer.MAX_VALUE;
+    scheduler.advance(62_000);
+
+    // The restored team has p1, and nothing after the stored cursor.
+    sync = startSync();
+    for (int count = 0; count < 2 && !transport.listOpen(PULL).isEmpty(); count++) {
+      ManualTransport.Exchange pull = transport.getOpen(PULL);
+      pull.respond(
+          pull.getBody().contains("\"c1\"")
+              ? createPage("c1")
+              : createPage("c1", Pages.INITIAL_SYNC, createState("p1", 3)));
+      scheduler.advance(0);
+    }
+
+    assertSucceeded(sync);
+    assertThatThrownBy(() -> assertThat(client.listPatients("north")).containsExactly("p1"))
+        .isInstanceOf(AssertionError.class);
+  }
+
   @Test
   void hidesRemovalsOfAllPagesWithoutToken() {
     storePatients(3);
