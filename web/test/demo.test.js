@@ -4,7 +4,11 @@ import { once } from 'node:events';
 import { get } from 'node:http';
 import { after, before, it } from 'node:test';
 import { saveScreenshot, waitForTexts } from '../../clients/typescript/test/support/browser.js';
-import { startCommand, waitUntil } from '../../clients/typescript/test/support/cluster.js';
+import {
+  startCommand,
+  TestCluster,
+  waitUntil,
+} from '../../clients/typescript/test/support/cluster.js';
 import {
   activateByKeyboard,
   assertAccessible,
@@ -321,13 +325,8 @@ it('holds a replacement if the note changed again after its form opened', async 
 
 async function sendAdminRequest(path, body) {
   const { baseUrls, adminToken } = await (await fetch(`${demo.urls[0]}config.json`)).json();
-  const response = await fetch(`${baseUrls[0]}/v1/admin/${path}`, {
-    method: body ? 'POST' : 'GET',
-    headers: { Authorization: `Bearer ${adminToken}`, 'Content-Type': 'application/json' },
-    body: JSON.stringify(body),
-  });
-  assert.equal(response.status, 200);
-  return response.json();
+  const cluster = Object.assign(new TestCluster(), { adminUrl: baseUrls[0] });
+  return cluster.sendRequest(body ? 'POST' : 'GET', `/v1/admin/${path}`, body, adminToken);
 }
 
 /** Discards the oldest held write of `patient`, and returns its key. */

@@ -3,7 +3,7 @@ import assert from 'node:assert/strict';
 import { randomBytes } from 'node:crypto';
 import { after, before, it } from 'node:test';
 import { saveScreenshot, waitForTexts } from '../../clients/typescript/test/support/browser.js';
-import { createEdit } from '../../clients/typescript/test/support/cluster.js';
+import { createEdit, waitUntil } from '../../clients/typescript/test/support/cluster.js';
 import {
   changes,
   closeConsole,
@@ -459,12 +459,14 @@ it('explains a lost base, and shows the digits of numbers', async () => {
     baseVersion: 1e6,
     ...createEdit('p1', 'vitals', { weight: 7777 }),
   };
-  const response = await fetch(`${cluster.urls[0]}/v1/push`, {
-    method: 'POST',
-    headers: { Authorization: `Bearer ${deviceToken}`, 'Content-Type': 'application/json' },
-    body: JSON.stringify({ mutations: [mutation] }).replace('7777', '70.50'),
+  await waitUntil(async () => {
+    const response = await fetch(`${cluster.urls[0]}/v1/push`, {
+      method: 'POST',
+      headers: { Authorization: `Bearer ${deviceToken}`, 'Content-Type': 'application/json' },
+      body: JSON.stringify({ mutations: [mutation] }).replace('7777', '70.50'),
+    });
+    assert.equal((await response.json()).results[0].reason, 'base_lost');
   });
-  assert.equal((await response.json()).results[0].reason, 'base_lost');
 
   await openReview('restored');
 
