@@ -1,6 +1,7 @@
 // Pages that arrive after the end of their node's lease.
 import assert from 'node:assert/strict';
 import { it } from 'node:test';
+import { setTimeout as sleep } from 'node:timers/promises';
 import { ByteWriter } from '../dist/protocol/bytes.js';
 import { waitUntil } from './support/cluster.js';
 import { createPageResponse, encodeFrame, encodePage } from './support/responses.js';
@@ -135,6 +136,22 @@ for (const isRepeated of [true, false]) {
     assert.equal(await hasPatient(PATIENT), !isRepeated);
   });
 }
+
+it('resyncs for a lost early removal also if a late page has another one', async (context) => {
+  const { client, handlers, hasPatient } = await openClientBeforeGain(context, {
+    confirm: respondWithPage({ cursor: 'next', removedPatients: [PATIENT] }),
+  });
+  await client.sync();
+  handlers.tokenless = respondWithPage({ cursor: 'next', removedPatients: ['other'] });
+  handlers.pull = async ({ body }) => {
+    await sleep(10);
+    return JSON.parse(body).cursor ? createPageResponse(encodeGain(0)) : DEFAULT_HANDLERS.pull();
+  };
+
+  await client.sync();
+
+  assert.ok(await hasPatient(PATIENT));
+});
 
 it('takes no keepalive as a confirmation, and finally pulls again', async (context) => {
   const { client, requests, hasPatient } = await openClientBeforeGain(context, {

@@ -94,7 +94,9 @@ function updateEarlyRemovals(replica: Replica, team: TeamReplica, page: Page): s
     }
   }
   replica.updateTeam(team, { earlyRemovals: patients.size > 0 ? [...patients] : undefined });
-  return hasAllRemovals(page) && !page.precedesEarlyPage ? [...patients][0] : undefined;
+  return hasAllRemovals(page)
+    ? [...patients].find((patient) => !page.laterRemovals?.has(patient))
+    : undefined;
 }
 
 function applyNotice(replica: Replica, team: TeamReplica, notice: Notice): void {

@@ -85,8 +85,8 @@ export interface Page {
   readonly isLate?: boolean;
   /** Whether the page has only removals that are ahead of its cursor, so a later page repeats them. */
   readonly isEarly?: boolean;
-  /** Whether the page was received before an early one that is already stored. */
-  readonly precedesEarlyPage?: boolean;
+  /** The patients whose early removal has arrived after this page, which thus need not repeat it. */
+  readonly laterRemovals?: ReadonlySet<string>;
 }
 
 /** Removals come first, so only a page that has nothing else can leave some for the next page. */

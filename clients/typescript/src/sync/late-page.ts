@@ -21,7 +21,7 @@ export class LatePage {
   private readonly patients = new Set<string>();
   private isInvalid = false;
   private requestCount = 0;
-  private hasEarlyPage = false;
+  private readonly laterRemovals = new Set<string>();
 
   /**
    * @param writer is that of the response, and has stored the pages before `page`
@@ -89,7 +89,7 @@ export class LatePage {
       // A cursor can stay the same, and the page must not be stored twice.
       this.isInvalid = true;
       const hasMore = this.page.hasMore || !canMakeCurrent;
-      yield [{ ...this.page, hasMore, precedesEarlyPage: this.hasEarlyPage }];
+      yield [{ ...this.page, hasMore, laterRemovals: this.laterRemovals }];
     }
   }
 
@@ -109,7 +109,11 @@ export class LatePage {
     if (page.cursor === null) {
       yield [page];
     } else if (cursor !== null && events.length > 0) {
-      this.hasEarlyPage = true;
+      for (const event of events) {
+        if (event.type === 'remove' && event.scope === 'patient') {
+          this.laterRemovals.add(event.patient);
+        }
+      }
       yield [{ events, cursor, hasMore: true, byteCount: 0, isEarly: true }];
     }
   }
