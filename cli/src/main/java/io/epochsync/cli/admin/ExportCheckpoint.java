@@ -45,14 +45,15 @@ record ExportCheckpoint(
     }
   }
 
-  /** Replaces {@code file} atomically and durably. */
-  void write(Path file) throws IOException {
+  /** Replaces {@code file} atomically and durably. {@code onReplaced} precedes the last sync. */
+  void write(Path file, Runnable onReplaced) throws IOException {
     Path temporary = file.resolveSibling(file.getFileName() + ".tmp");
     try (FileOutputStream stream = new FileOutputStream(temporary.toFile())) {
       Json.MAPPER.writer().without(StreamWriteFeature.AUTO_CLOSE_TARGET).writeValue(stream, this);
       stream.getFD().sync();
     }
     Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
+    onReplaced.run();
     DurableFiles.syncEntry(file);
   }
 }

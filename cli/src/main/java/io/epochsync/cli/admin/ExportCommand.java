@@ -51,6 +51,9 @@ public final class ExportCommand implements Callable<Integer> {
   @Option(names = "--follow", description = "Keep waiting for new changes.")
   private boolean isFollowing;
 
+  /** The size of the output that the stored checkpoint names, or -1 if it names another output. */
+  private long checkpointedBytes = -1;
+
   @Override
   public Integer call() throws IOException {
     boolean isFile = !outputFile.toString().equals("-");
@@ -86,20 +89,21 @@ public final class ExportCommand implements Callable<Integer> {
       // A checkpoint that outlived the file would take its loss for a rotation.
       DurableFiles.syncEntry(outputFile);
     }
+    if (checkpoint != null && isContinued) {
+      checkpointedBytes = checkpoint.outputBytes();
+    }
+    truncateToCheckpoint(file);
     Output output = new Output(spec.commandLine().getOut(), spec.commandLine().getErr(), false);
     try (ClusterOptions options = cluster) {
       ClusterExport source = new ClusterExport(options, output, isFollowing);
       if (checkpoint == null) {
         checkpoint = createCheckpoint(source.startSnapshot());
-      } else if (file != null) {
-        // The lines after the checkpoint are written again. A shorter file was rotated.
-        file.truncate(checkpoint.outputBytes()).position(file.size());
       }
       try {
         writeEvents(source, checkpoint, file, outputName);
       } catch (IOException | RuntimeException e) {
         try {
-          truncateToCheckpoint(file, outputName);
+          truncateToCheckpoint(file);
         } catch (IOException truncationFailure) {
           e.addSuppressed(truncationFailure);
         }
@@ -147,13 +151,14 @@ public final class ExportCommand implements Callable<Integer> {
           if (file != null) {
             file.force(false);
           }
+          long outputBytes = file == null ? 0 : file.size();
           new ExportCheckpoint(
                   ExportCheckpoint.FORMAT,
                   outputName,
-                  file == null ? 0 : file.size(),
+                  outputBytes,
                   merger.listPositions(),
                   start.sequences())
-              .write(checkpointFile);
+              .write(checkpointFile, () -> checkpointedBytes = outputBytes);
           dueNanos =
               startNanos
                   + Math.max(
@@ -183,13 +188,12 @@ public final class ExportCommand implements Callable<Integer> {
     }
   }
 
-  /** Removes what a failed run has written after its last checkpoint, as the next run would. */
-  private void truncateToCheckpoint(@Nullable FileChannel file, String outputName)
-      throws IOException {
-    ExportCheckpoint checkpoint =
-        checkpointFile == null ? null : ExportCheckpoint.read(checkpointFile);
-    if (file != null && checkpoint != null && checkpoint.output().equals(outputName)) {
-      file.truncate(checkpoint.outputBytes()).force(false);
+  /**
+   * Removes the lines after the checkpoint, which are written again. A shorter file was rotated.
+   */
+  private void truncateToCheckpoint(@Nullable FileChannel file) throws IOException {
+    if (file != null && checkpointedBytes >= 0) {
+      file.truncate(checkpointedBytes).position(file.size()).force(false);
     }
   }
 }

@@ -128,6 +128,24 @@ final class ExportCommandTest {
   }
 
   @Test
+  void truncatesItsFileIfTheCheckpointCanBeNeitherWrittenNorRead() throws IOException {
+    snapshot = List.of("{'type':'state','patient':'p1','sequence':0}");
+    pageListener =
+        () ->
+            assertThatNoException()
+                .isThrownBy(
+                    () -> {
+                      Files.createDirectory(directory.resolve("out.checkpoint.tmp"));
+                      Files.writeString(directory.resolve("out.checkpoint"), "unreadable");
+                    });
+
+    assertThat(runExport("out")).isOne();
+
+    assertThat(errorOutput.toString()).contains("out.checkpoint.tmp");
+    assertThat(readLines()).isEmpty();
+  }
+
+  @Test
   void refusesASecondRunOnItsFileOrItsCheckpoint() throws IOException {
     changes = List.of("{'type':'audit'}");
     pageListener =
