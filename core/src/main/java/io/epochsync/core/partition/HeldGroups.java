@@ -6,18 +6,18 @@ import io.epochsync.core.patient.HeldMutation;
 import io.epochsync.core.patient.HeldWrite;
 import io.epochsync.core.patient.HomeLedger;
 import io.epochsync.core.patient.PatientImage;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeSet;
 
@@ -48,7 +48,9 @@ final class HeldGroups {
         String key = held.write().key();
 
         for (String dependency : listUnapplied(getBasis(held))) {
-          dependents.computeIfAbsent(dependency, _ -> new ArrayList<>()).add(key);
+          if (isUndecided(dependency)) {
+            dependents.computeIfAbsent(dependency, _ -> new ArrayList<>()).add(key);
+          }
         }
       }
     }
@@ -71,10 +73,10 @@ final class HeldGroups {
    */
   List<HeldMutation> listGroups(List<String> keys) {
     Map<String, Integer> blockerCounts = new HashMap<>();
-    Deque<String> unvisited = new ArrayDeque<>(keys);
+    SequencedSet<String> unvisited = new LinkedHashSet<>(keys);
     Queue<HeldMutation> ready = new PriorityQueue<>(ARRIVAL_ORDER);
     while (!unvisited.isEmpty()) {
-      String key = unvisited.remove();
+      String key = unvisited.removeFirst();
       if (isUndecided(key) && !blockerCounts.containsKey(key)) {
         List<String> blockers =
             listUnapplied(getBasis(getWrite(key))).stream().filter(this::isUndecided).toList();

@@ -90,11 +90,16 @@ public record ReleasePlan(
   }
 
   static long countWriteInputBytes(PatientImage image, List<HeldMutation> writes) {
-    return writes.stream()
-            .mapToLong(
-                held -> held.write().byteCount() + RECORD_OVERHEAD_BYTES * listRecords(held).size())
-            .sum()
+    return writes.stream().mapToLong(ReleasePlan::countWriteBytes).sum()
         + image.countPageBytes(writes.stream().flatMap(held -> listRecords(held).stream()));
+  }
+
+  private static long countWriteBytes(HeldMutation held) {
+    Basis basis = held.basis();
+    int recordCount = listRecords(held).size();
+    int sourceCount = basis == null ? 0 : basis.sources().size();
+    return held.write().byteCount()
+        + RECORD_OVERHEAD_BYTES * Math.max(recordCount, sourceCount / 2);
   }
 
   /**

@@ -86,6 +86,11 @@ public record Basis(List<Source> sources, boolean isStated, boolean isLost, Poli
     return wholeRecords.stream().filter(namedRecords::add).toList();
   }
 
+  /** Returns an equal basis that needs less memory. */
+  Basis encodeSources() {
+    return new Basis(new EncodedSources(sources), isStated, isLost, policies);
+  }
+
   boolean hasWholeRecordIds() {
     return sources.stream().anyMatch(source -> source.version == Source.UNWRITTEN_RECORD);
   }

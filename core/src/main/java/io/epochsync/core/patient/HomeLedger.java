@@ -84,6 +84,14 @@ public final class HomeLedger {
         .toList();
   }
 
+  /** Returns the number of sources of all held writes. */
+  public long countDependencies() {
+    return getHeldMutations().stream()
+        .map(HeldMutation::basis)
+        .mapToLong(basis -> basis == null ? 0 : basis.sources().size())
+        .sum();
+  }
+
   /** Returns the hashes of the records that current and former held writes name. */
   public Set<Long> collectHeldRecordHashes(Hashes hashes) {
     Set<Long> recordHashes = new HashSet<>();
@@ -111,7 +119,10 @@ public final class HomeLedger {
   }
 
   void addHeldMutation(HeldMutation held) {
-    heldMutations.put(held.write().key(), held);
+    Basis basis = held.basis();
+    heldMutations.put(
+        held.write().key(),
+        basis == null || basis.sources().size() < 2 ? held : held.withBasis(basis.encodeSources()));
     if (frontier != null) {
       frontier.addWrites(List.of(held));
     }
@@ -144,7 +155,9 @@ public final class HomeLedger {
     if (isLegacy) {
       reader.readList(HeldMutation::readLegacy).forEach(this::addHeldMutation);
     } else {
-      reader.readList(HeldMutation.CODEC::read).forEach(this::addHeldMutation);
+      for (int count = reader.readCount(); count > 0; count--) {
+        addHeldMutation(HeldMutation.CODEC.read(reader));
+      }
       commits.read(reader);
       for (int count = reader.readCount(); count > 0; count--) {
         restoredVersions.put(reader.readVarint(), reader.readVarint());

@@ -4,6 +4,7 @@ import io.epochsync.core.store.Checkpoint;
 import io.epochsync.protocol.Limits;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -198,14 +199,21 @@ public final class PatientContent {
   /**
    * Returns the outcome of {@code key} from the buffered entries. The search starts at the newest,
    * near which a retry's original is. Null means that the image must decide.
+   *
+   * @param byteCounter gets the size of each entry that was read, and ends the search with false
    */
   @Nullable KeyOutcome findBufferedOutcome(
-      String key, TeamSegment segment, PatientStorage storage) {
+      String key, TeamSegment segment, PatientStorage storage, LongPredicate byteCounter) {
     int searchedCount = 0;
     for (JournalChain chain : createSnapshot(segment, storage).chains().reversed()) {
       for (var cursor = chain.new ReverseCursor(); cursor.hasPrevious(); ) {
         JournalEntry entry = cursor.readPrevious();
-        if (++searchedCount > MAX_ENTRIES_TO_SEARCH
+        long byteCount =
+            (long) ENTRY_OVERHEAD_BYTES
+                + entry.operations().getByteCount()
+                + (entry.basis() == null ? 0 : entry.basis().estimateBytes());
+        if (!byteCounter.test(byteCount)
+            || ++searchedCount > MAX_ENTRIES_TO_SEARCH
             || (entry.kind() != JournalEntry.Kind.APPLIED
                 && entry.kind() != JournalEntry.Kind.HELD)) {
           return null;

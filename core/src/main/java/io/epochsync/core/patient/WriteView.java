@@ -17,6 +17,9 @@ public final class WriteView extends Cache.Item {
   /** The heap that a view needs besides the tables of its index. */
   public static final int HEAP_BYTES = 256;
 
+  /** Bounds all searches of the buffer, because one push can look up 131,072 keys. */
+  private static final int MAX_SEARCHED_BYTES = 8 << 20;
+
   private final PatientCopy copy;
   private final PatientStorage storage;
   private final PatientIndex index;
@@ -28,6 +31,7 @@ public final class WriteView extends Cache.Item {
   private int firstPendingSlot = PendingEntries.NO_SLOT;
   private int lastPendingSlot = PendingEntries.NO_SLOT;
   private int pendingCount;
+  private long searchedBytes;
   private long pendingVersion;
   private int pendingHeldCount;
   private long pendingHeldBytes;
@@ -238,8 +242,13 @@ public final class WriteView extends Cache.Item {
   private @Nullable KeyOutcome findRecentOutcome(String key) {
     JournalEntry pending = findPendingEntry(key);
     return pending == null
-        ? copy.content.findBufferedOutcome(key, copy.segment, storage)
+        ? copy.content.findBufferedOutcome(key, copy.segment, storage, this::countSearchedBytes)
         : KeyOutcome.of(pending, storage.hashes);
+  }
+
+  private boolean countSearchedBytes(long byteCount) {
+    searchedBytes += byteCount;
+    return searchedBytes <= MAX_SEARCHED_BYTES;
   }
 
   private List<JournalEntry> listPendingEntries() {

@@ -43,6 +43,9 @@ public final class AwaitingWrites {
   private static final int MAX_CONFLICTS_PER_WRITE = 100;
   private static final long MAX_PLAN_BYTES = PartitionConfig.MIN_REVIEW_BYTES;
 
+  /** The plans of a ledger with more dependencies would outlast the request. */
+  private static final long MAX_PLANNED_DEPENDENCIES = 500_000;
+
   /** A plan holds about this many copies of its input. */
   private static final int PLAN_COPY_COUNT = 4;
 
@@ -113,7 +116,7 @@ public final class AwaitingWrites {
     Map<String, List<Conflict>> conflictsByKey = new HashMap<>();
     ReleasePlan.visitSteps(
         image,
-        ownKeys,
+        image.getLedger().countDependencies() > MAX_PLANNED_DEPENDENCIES ? List.of() : ownKeys,
         MAX_PLAN_BYTES,
         hashes,
         step -> {
