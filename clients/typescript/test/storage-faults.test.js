@@ -123,27 +123,41 @@ for (const [description, faults] of [
   });
 }
 
-// Expected to fail: see the known issues in the README.
-it('does not yet undo an uncommitted removal that a restore has lost', async (context) => {
-  const store = await openSqliteStore(':memory:');
-  const handlers = {};
-  const client = await openClient(context, handlers, { store });
-  await client.sync();
-  store.commit = failCall;
-  handlers.pull = createRemovalResponse;
-  await assert.rejects(client.sync(), { name: 'StoreError' });
-  delete store.commit;
+for (const isRepeated of [true, false]) {
+  for (const isRestarted of [true, false]) {
+    it(`${isRepeated ? 'keeps its cursor if the server repeats' : 'resyncs if a restore has lost'} an uncommitted removal${isRestarted ? ' after a restart' : ''}`, async (context) => {
+      const path = join(createTemporaryDirectory(), 'store.db');
+      const store = await openSqliteStore(path);
+      const handlers = {};
+      let client = await openClient(context, handlers, { store });
+      await client.sync();
+      store.commit = failCall;
+      handlers.pull = createRemovalResponse;
+      await assert.rejects(client.sync(), { name: 'StoreError' });
+      await assert.rejects(client.sync(), { name: 'StoreError' });
+      delete store.commit;
+      if (isRestarted) {
+        await client.close();
+        client = await openClient(context, handlers, { store: await openSqliteStore(path) });
+      }
+      const cursors = [];
+      handlers.pull = ({ body }) => {
+        const { cursor } = JSON.parse(body);
+        cursors.push(cursor);
+        // The removal of another patient must not count as the repetition.
+        const removedPatients = [isRepeated ? PATIENT : 'other'];
+        return cursor === null
+          ? DEFAULT_HANDLERS.pull()
+          : createPageResponse(encodePage({ cursor: 'next', removedPatients }));
+      };
 
-  // The restored team has the patient, and nothing after the stored cursor.
-  handlers.pull = ({ body }) => {
-    const { cursor } = JSON.parse(body);
-    return cursor === null ? DEFAULT_HANDLERS.pull() : createPageResponse(encodePage({ cursor }));
-  };
-  await client.sync();
+      await client.sync();
 
-  const patients = await client.listPatients();
-  assert.throws(() => assert.ok(patients.includes(PATIENT)), assert.AssertionError);
-});
+      assert.equal(cursors.includes(null), !isRepeated);
+      assert.equal((await client.listPatients()).includes(PATIENT), !isRepeated);
+    });
+  }
+}
 
 it('hides all teams after a restart with an uncommitted removal, until they are pulled', async (context) => {
   const path = join(createTemporaryDirectory(), 'store.db');

@@ -1,3 +1,4 @@
+import xxhash from 'xxhashjs';
 import { GapError } from '../errors.js';
 import { hasAllRemovals, isTeamResync } from '../protocol/events.js';
 import type { ChangeEvent, Notice, Page, StateEvent } from '../protocol/events.js';
@@ -69,14 +70,37 @@ export function applyPage(
   return { type: 'applied', notices };
 }
 
-/** Applies `notices` without advancing the cursor, so that the next pull repeats their pages. */
+/**
+ * Applies `notices` without advancing the cursor, so that the next pull repeats their pages. Each
+ * copy that the team loses becomes an early removal that has only a hash of the patient's ID.
+ */
 export function applyRemovals(replica: Replica, teamId: string, notices: readonly Notice[]): void {
+  const team = replica.teams.get(teamId);
+  if (!team) {
+    return;
+  }
+  const hashes = [];
   for (const notice of notices) {
-    const team = replica.teams.get(teamId);
-    if (team) {
-      applyNotice(replica, team, notice);
+    if (
+      notice.type === 'remove' &&
+      notice.scope === 'patient' &&
+      notice.reason !== 'purged' &&
+      team.copy.has(notice.patient)
+    ) {
+      hashes.push(hashPatientId(notice.patient));
+    }
+    applyNotice(replica, team, notice);
+    if (!replica.teams.has(teamId)) {
+      return;
     }
   }
+  if (hashes.length > 0 && team.header.cursor !== null) {
+    replica.updateTeam(team, { earlyRemovals: [...(team.header.earlyRemovals ?? []), ...hashes] });
+  }
+}
+
+function hashPatientId(patient: string): string {
+  return `hash-${xxhash.h32(patient, 0).toString(16)}`;
 }
 
 /**
@@ -91,12 +115,15 @@ function updateEarlyRemovals(replica: Replica, team: TeamReplica, page: Page): s
   for (const event of page.events) {
     if (event.type === 'remove' && event.scope === 'patient') {
       patients[page.isEarly && event.reason !== 'purged' ? 'add' : 'delete'](event.patient);
+      patients.delete(hashPatientId(event.patient));
     }
   }
   replica.updateTeam(team, { earlyRemovals: patients.size > 0 ? [...patients] : undefined });
-  return hasAllRemovals(page)
-    ? [...patients].find((patient) => !page.laterRemovals?.has(patient))
-    : undefined;
+  page.laterRemovals?.forEach((patient) => {
+    patients.delete(patient);
+    patients.delete(hashPatientId(patient));
+  });
+  return hasAllRemovals(page) ? [...patients][0] : undefined;
 }
 
 function applyNotice(replica: Replica, team: TeamReplica, notice: Notice): void {

@@ -17,7 +17,7 @@ interface TeamHeader {
   isResyncing: boolean;
   /** The patients with writes that this resync can still bring back. */
   awaitedPatients?: readonly string[] | undefined;
-  /** The patients whose removal is ahead of `cursor`. */
+  /** The patients whose removal is ahead of `cursor`, each as its ID or a hash of that. */
   earlyRemovals?: readonly string[] | undefined;
 }
 

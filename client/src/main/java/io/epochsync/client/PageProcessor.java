@@ -63,10 +63,20 @@ final class PageProcessor {
    */
   PageOutcome processPage(
       String team, @Nullable String answeredCursor, Page page, long requestMillis) {
+    return processPage(team, answeredCursor, page, requestMillis, () -> {});
+  }
+
+  /** Also runs {@code appliedAction} in the transaction of {@code page}, if that is applied. */
+  PageOutcome processPage(
+      String team,
+      @Nullable String answeredCursor,
+      Page page,
+      long requestMillis,
+      Runnable appliedAction) {
     Effects effects = collectEffects(team, page);
     try {
       saveRemovals();
-      return storePage(team, answeredCursor, page, effects, requestMillis);
+      return storePage(team, answeredCursor, page, effects, requestMillis, appliedAction);
     } catch (StorageException e) {
       hideRemovals(team, page);
       if (context.unsavedRemovals.isEmpty()) {
@@ -75,7 +85,12 @@ final class PageProcessor {
       // Once its removals are saved in small transactions, the rest of the page may fit.
       saveRemovals();
       return storePage(
-          team, effects.clearsTeam() ? null : answeredCursor, page, effects, requestMillis);
+          team,
+          effects.clearsTeam() ? null : answeredCursor,
+          page,
+          effects,
+          requestMillis,
+          appliedAction);
     }
   }
 
@@ -126,10 +141,17 @@ final class PageProcessor {
       @Nullable String answeredCursor,
       Page page,
       Effects effects,
-      long requestMillis) {
+      long requestMillis,
+      Runnable appliedAction) {
     PageOutcome outcome =
         context.store.runTransaction(
-            () -> applyPage(team, answeredCursor, page, effects, requestMillis));
+            () -> {
+              PageOutcome result = applyPage(team, answeredCursor, page, effects, requestMillis);
+              if (result instanceof PageOutcome.Applied) {
+                appliedAction.run();
+              }
+              return result;
+            });
     if (!(outcome instanceof PageOutcome.Stale)) {
       if (effects.completesRemovals()) {
         context.unsavedRemovals.markVerified(team);

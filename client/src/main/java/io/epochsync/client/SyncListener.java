@@ -28,7 +28,11 @@ public interface SyncListener {
   /** A write was applied, held or rejected. */
   default void onWriteResolved(LocalWrite write) {}
 
-  /** A page did not continue the stored data. The client downloads the team again. */
+  /**
+   * A page did not continue the stored data. The client downloads the team again.
+   *
+   * @param patient a hash of the ID if a restore has lost a removal that was saved on a full disk
+   */
   default void onGap(String team, String patient, String detail) {}
 
   /** A request or the storage failed. The client retries for as long as it is syncing. */

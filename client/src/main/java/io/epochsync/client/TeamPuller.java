@@ -2,6 +2,7 @@ package io.epochsync.client;
 
 import io.epochsync.client.replica.PageOutcome;
 import io.epochsync.client.store.Identity;
+import io.epochsync.client.store.LocalStore;
 import io.epochsync.client.store.StorageException;
 import io.epochsync.client.wire.Problem;
 import io.epochsync.protocol.ErrorCode;
@@ -273,7 +274,9 @@ final class TeamPuller extends RequestLoop {
    */
   private boolean tryRepairLostRemoval(Page page) {
     Set<String> patients = context.store.listEarlyRemovals(team);
+    patients.addAll(context.unsavedRemovals.listLostCopies(team));
     if (patients.isEmpty()
+        || answeredCursor == null
         || isTokenless
         || storageFailure != null
         || !PageProcessor.completesRemovals(page)
@@ -283,13 +286,23 @@ final class TeamPuller extends RequestLoop {
     for (Event event : page.events()) {
       if (event instanceof Event.RemovePatient removal) {
         patients.remove(removal.patient());
+        patients.remove(LocalStore.hashPatientId(removal.patient()));
       }
     }
     if (patients.isEmpty()) {
       return false;
     }
-    storeOnlyRemovals(page);
-    context.store.runUpdate(() -> context.store.setCursor(team, null));
+    try {
+      storeOnlyRemovals(page);
+      context.store.runUpdate(() -> context.store.setCursor(team, null));
+    } catch (StorageException e) {
+      // The page has completed the removals, so a hidden team is shown again.
+      pageProcessor.hideRemovals(team, page);
+      throw e;
+    }
+    String patient = Collections.min(patients);
+    context.notifyListeners(
+        listener -> listener.onGap(team, patient, "the server has not repeated its removal"));
     pauseAfterGap();
     return true;
   }
@@ -365,8 +378,9 @@ final class TeamPuller extends RequestLoop {
       if (page.cursor() == null) {
         storePage(page);
       } else if (answeredCursor != null && !removals.isEmpty()) {
-        storePage(new Page(removals, answeredCursor, true));
-        context.store.runUpdate(() -> removals.forEach(this::recordEarlyRemoval));
+        storePage(
+            new Page(removals, answeredCursor, true),
+            () -> removals.forEach(this::recordEarlyRemoval));
       }
     } catch (StorageException e) {
       latePage = null;
@@ -376,8 +390,7 @@ final class TeamPuller extends RequestLoop {
 
   private void recordEarlyRemoval(Event event) {
     if (event instanceof Event.RemovePatient removal
-        && !context.store.isPatientPurged(removal.patient())
-        && Objects.equals(answeredCursor, context.store.getCursor(team))) {
+        && !context.store.isPatientPurged(removal.patient())) {
       context.store.addEarlyRemoval(team, removal.patient());
     }
   }
@@ -403,7 +416,12 @@ final class TeamPuller extends RequestLoop {
   }
 
   private void storePage(Page page) {
-    PageOutcome outcome = pageProcessor.processPage(team, answeredCursor, page, requestClockMillis);
+    storePage(page, () -> {});
+  }
+
+  private void storePage(Page page, Runnable appliedAction) {
+    PageOutcome outcome =
+        pageProcessor.processPage(team, answeredCursor, page, requestClockMillis, appliedAction);
     if (outcome instanceof PageOutcome.Applied) {
       recordProgress(page);
     } else if (outcome instanceof PageOutcome.TeamRemoved) {

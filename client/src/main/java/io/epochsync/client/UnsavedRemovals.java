@@ -80,6 +80,20 @@ final class UnsavedRemovals {
     return removals.contains(new LostCopy(team, patient)) || isPatientPurged(patient);
   }
 
+  /** Returns the patients that {@code team} has lost, and whose copy is still stored. */
+  Set<String> listLostCopies(String team) {
+    Set<String> patients = new HashSet<>();
+    for (Removal removal : removals) {
+      if (removal instanceof LostCopy copy
+          && copy.team().equals(team)
+          && store.getCopies(copy.patient()).stream()
+              .anyMatch(stored -> stored.getTeam().equals(team))) {
+        patients.add(copy.patient());
+      }
+    }
+    return patients;
+  }
+
   boolean isPatientPurged(String patient) {
     return removals.contains(new PurgedPatient(patient));
   }
@@ -197,7 +211,7 @@ final class UnsavedRemovals {
 
   private void applyRemoval(Removal removal, Consumer<String> patientConsumer) {
     if (removal instanceof LostCopy copy) {
-      store.removePatient(copy.team(), copy.patient());
+      store.removePatientEarly(copy.team(), copy.patient());
       new UncheckedWrites(store).endResync(copy.team(), copy.patient()::equals);
     } else if (removal instanceof PurgedRecord purge) {
       store.purgeRecord(purge.patient(), purge.record());

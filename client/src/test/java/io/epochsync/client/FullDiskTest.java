@@ -4,7 +4,9 @@ import static io.epochsync.client.Pages.createPage;
 import static io.epochsync.client.Pages.createState;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
+import io.epochsync.client.store.LocalStore;
 import io.epochsync.client.store.LocalWrite;
 import io.epochsync.client.store.Storage;
 import io.epochsync.client.store.StorageException;
@@ -45,35 +47,76 @@ final class FullDiskTest extends ScriptedClientTest {
     assertThat(storage.load().copies()).hasSize(3);
     disk.maxRowChanges = Integer.MAX_VALUE;
     scheduler.advance(62_000);
-    assertThat(storage.load().copies()).hasSize(1);
+    assertThat(storage.load().copies())
+        .extracting(Storage.CopyRow::patient, row -> row.baseBytes() + row.deltaBytes() > 0)
+        .containsExactlyInAnyOrder(tuple("p1", true), tuple(LocalStore.hashPatientId("q0"), false));
     assertThat(storage.load().purges()).hasSize(2);
     assertThat(storage.hasMarker(Storage.Marker.UNSAVED_REMOVALS)).isFalse();
   }
 
-  /** Expected to fail: see the known issues in the README. */
-  @Test
-  void removalThatARestoreHasLostIsNotYetUndone() {
-    disk.maxRowChanges = 0;
-    CompletableFuture<Void> sync = startSync();
-    transport.getOpen(PULL).respond(createPage("c2", createRemoval("p1")));
-    assertFailed(sync, "disk is full");
-    disk.maxRowChanges = Integer.MAX_VALUE;
-    scheduler.advance(62_000);
-
-    // The restored team has p1, and nothing after the stored cursor.
-    sync = startSync();
-    for (int count = 0; count < 2 && !transport.listOpen(PULL).isEmpty(); count++) {
-      ManualTransport.Exchange pull = transport.getOpen(PULL);
-      pull.respond(
-          pull.getBody().contains("\"c1\"")
-              ? createPage("c1")
-              : createPage("c1", Pages.INITIAL_SYNC, createState("p1", 3)));
-      scheduler.advance(0);
+  @ParameterizedTest
+  @ValueSource(strings = {"saved", "restarted", "savedTwice", "unsaved"})
+  void resyncsIfRestoreHasLostRemoval(String removalState) {
+    storePatients(1);
+    receiveRemovalOnFullDisk();
+    if (!removalState.equals("unsaved")) {
+      freeDisk();
+    }
+    if (removalState.equals("restarted")) {
+      client.close();
+      openClient();
+    } else if (removalState.equals("savedTwice")) {
+      receiveRemovalOnFullDisk();
+      freeDisk();
     }
 
+    // The restored team has p1. The removal of another patient must not count as its repetition.
+    startSync();
+    disk.maxRowChanges = Integer.MAX_VALUE;
+    String key = writeNote("q0", 10);
+    transport.getOpen(PULL).respond(createPage("c4", createRemoval("other")));
+    scheduler.advance(0);
+
+    assertThat(transport.getOpen(PULL).getBody()).doesNotContain("cursor");
+    transport
+        .getOpen(PULL)
+        .respond(createPage("c4", Pages.INITIAL_SYNC, createState("p1", 3), createState("q0", 1)));
+    assertThat(client.listPatients("north")).containsExactly("p1", "q0");
+    assertThat(storage.load().copies()).hasSize(2);
+    assertThat(notifications).filteredOn(text -> text.startsWith("gap ")).hasSize(1);
+    assertThat(client.listWrites())
+        .singleElement()
+        .matches(write -> write.isQueued() && write.mutation().key().equals(key));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsCursorIfServerRepeatsRemoval(boolean isSaved) {
+    storePatients(1);
+    receiveRemovalOnFullDisk();
+    if (isSaved) {
+      freeDisk();
+    }
+
+    CompletableFuture<Void> sync = startSync();
+    disk.maxRowChanges = Integer.MAX_VALUE;
+    transport.getOpen(PULL).respond(createPage("c3", createRemoval("p1")));
+
     assertSucceeded(sync);
-    assertThatThrownBy(() -> assertThat(client.listPatients("north")).containsExactly("p1"))
-        .isInstanceOf(AssertionError.class);
+    assertThat(storage.load().copies()).extracting(Storage.CopyRow::patient).containsExactly("q0");
+    assertThat(storage.load().teams().get(0).cursor()).isEqualTo("c3");
+  }
+
+  private void receiveRemovalOnFullDisk() {
+    disk.maxRowChanges = 0;
+    CompletableFuture<Void> sync = startSync();
+    transport.getOpen(PULL).respond(createPage("c3", createRemoval("p1")));
+    assertFailed(sync, "sync failed");
+  }
+
+  private void freeDisk() {
+    disk.maxRowChanges = Integer.MAX_VALUE;
+    scheduler.advance(62_000);
   }
 
   @Test

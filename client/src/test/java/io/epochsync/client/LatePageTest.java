@@ -124,11 +124,31 @@ final class LatePageTest extends ScriptedClientTest {
     respondWithLease(createPage("c3", createPulseChange(1, 70)));
     scheduler.advance(0);
     assertThat(client.getPatient("p1")).isEmpty();
+    assertThat(notifications).contains("gap p1: the server has not repeated its removal");
     assertThat(transport.getOpen(PULL).getBody()).doesNotContain("cursor");
     transport.getOpen(PULL).respond(createPage("c4", INITIAL_SYNC, createState("p1", 1)));
     assertSucceeded(sync);
     assertThat(client.listPatients("north")).containsExactly("p1");
     assertThat(storage.load().copies()).hasSize(1);
+  }
+
+  @Test
+  void storesNoEarlyRemovalWithoutItsRecord() {
+    CompletableFuture<Void> sync = startSync();
+    respondLate(GAIN);
+    disk.failingMethodName = "putCopy";
+    getConfirmation().respond(new Page(List.of(createRemoval("p1")), "c3", true));
+    assertFailed(sync, "sync failed");
+    assertThat(client.getPatient("p1")).isEmpty();
+    disk.failingMethodName = null;
+    client.close();
+    openClient();
+
+    startSync();
+    transport.getOpen(PULL).respond(createPage("c3"));
+    scheduler.advance(0);
+
+    assertThat(transport.getOpen(PULL).getBody()).doesNotContain("cursor");
   }
 
   private void storeEarlyRemovalAndRestart() {

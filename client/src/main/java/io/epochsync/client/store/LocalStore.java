@@ -4,6 +4,7 @@ import io.epochsync.client.replica.RecordSet;
 import io.epochsync.client.replica.ReplicaStore;
 import io.epochsync.protocol.Event;
 import io.epochsync.protocol.Operations;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -17,6 +18,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.zip.CRC32;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -271,6 +273,35 @@ public final class LocalStore implements ReplicaStore {
     markOlderCopies(entry.copies.get(patient));
     deleteCopy(entry.copies.remove(patient));
     deleteCopy(entry.partialStates.remove(patient));
+    if (!entry.partialStates.isEmpty()) {
+      deleteCopy(entry.partialStates.remove(hashPatientId(patient)));
+    }
+  }
+
+  /**
+   * Removes {@code patient} ahead of the team's cursor. If the team has lost a copy by that, it
+   * gets an early removal that has only a hash of the ID.
+   */
+  public void removePatientEarly(String team, String patient) {
+    boolean needsRecord =
+        getCursor(team) != null
+            && (getCache().getOrCreateTeam(team).copies.containsKey(patient)
+                || getPartialStateVersion(team, patient) == EARLY_REMOVAL_VERSION
+                || getPartialStateVersion(team, hashPatientId(patient)) == EARLY_REMOVAL_VERSION);
+    removePatient(team, patient);
+    if (needsRecord) {
+      addEarlyRemoval(team, hashPatientId(patient));
+    }
+  }
+
+  /**
+   * Returns what {@link #listEarlyRemovals} has for {@code patient} after {@link
+   * #removePatientEarly}.
+   */
+  public static String hashPatientId(String patient) {
+    CRC32 checksum = new CRC32();
+    checksum.update(patient.getBytes(StandardCharsets.UTF_8));
+    return "hash-" + Long.toHexString(checksum.getValue());
   }
 
   @Override
