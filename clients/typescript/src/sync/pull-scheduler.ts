@@ -11,6 +11,7 @@ import type { SyncContext } from './sync-context.js';
 import type { TaskRunner } from './task-runner.js';
 
 // A browser opens 6 connections to one origin. Streams and polls leave one of them for pushes and removals.
+const BROWSER_CONNECTION_COUNT = 6;
 const MAX_STREAM_COUNT = 3;
 export const MAX_PULL_COUNT = 5;
 /** The streams that the clients in all tabs together keep open at one node. */
@@ -34,6 +35,7 @@ export class PullScheduler {
   private readonly teams = new Set<string>();
   private streamCount = 0;
   private largePushCount = 0;
+  private openPullCount = 0;
   private readonly sharedConnections: Semaphore;
   private readonly backlogConnections: Semaphore;
   private readonly removalConnection = new Semaphore(1);
@@ -95,14 +97,23 @@ export class PullScheduler {
     return MAX_STREAM_COUNT - (this.teams.size > MAX_STREAM_COUNT ? this.largePushCount : 0);
   }
 
+  /** Returns whether a browser would queue one of the open pulls and large pushes. */
+  private exceedsConnectionLimit(): boolean {
+    return this.openPullCount + this.largePushCount > BROWSER_CONNECTION_COUNT;
+  }
+
   /** Returns undefined, without a request, if the team cannot have a connection of its own. */
   private async pullOnDedicatedConnection(
     attempt: Attempt,
     team: string,
   ): Promise<PullOutcome | undefined> {
     if (!this.isFollowing) {
+      const endMillis = performance.now() + BACKLOG_TIME_SLICE_MILLIS;
       return this.teams.size <= MAX_PULL_COUNT
-        ? this.sendPull(attempt, { team, shouldStop: () => false })
+        ? this.sendPull(attempt, {
+            team,
+            shouldStop: () => performance.now() > endMillis && this.exceedsConnectionLimit(),
+          })
         : undefined;
     }
     if (this.streamCount >= this.getMaxStreamCount() || !this.context.hasStreamingFetch) {
@@ -166,7 +177,9 @@ export class PullScheduler {
         const endMillis = performance.now() + BACKLOG_TIME_SLICE_MILLIS;
         return this.sendPull(attempt, {
           team,
-          shouldStop: () => performance.now() > endMillis && this.backlogConnections.hasWaiters(),
+          shouldStop: () =>
+            performance.now() > endMillis &&
+            (this.backlogConnections.hasWaiters() || this.exceedsConnectionLimit()),
         });
       });
     } finally {
@@ -225,11 +238,16 @@ export class PullScheduler {
     });
   }
 
-  private sendPull(attempt: Attempt, request: PullRequest): Promise<PullOutcome> {
+  private async sendPull(attempt: Attempt, request: PullRequest): Promise<PullOutcome> {
     const { team } = request;
-    return this.context.pullOrder.runRequest(team, attempt.transport, () =>
-      pullTeam(attempt, request, this.context.getTeamState(team).pull),
-    );
+    this.openPullCount++;
+    try {
+      return await this.context.pullOrder.runRequest(team, attempt.transport, () =>
+        pullTeam(attempt, request, this.context.getTeamState(team).pull),
+      );
+    } finally {
+      this.openPullCount--;
+    }
   }
 
   getPollIntervalMillis(teamCount = this.teams.size): number {
