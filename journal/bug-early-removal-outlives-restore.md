@@ -9,5 +9,5 @@ Found by an independent tester (a model), in both clients. No release had this t
 - **Cost.** One resync of the team after such a restore.
 - **Second trigger.** A removal that is saved without its page on a full disk outlived a restore in the same way, in both clients, which that tester reproduced on real processes. If such a removal deletes a copy, it now leaves the same record, with a 32-bit hash instead of the patient's ID. Java also checks the removals that are still only in memory.
 - **Rejected by reading.** Clearing the cursor would end the removals without a token, and resync a team onto a full disk after a plain reassignment. A count would take another patient's removal for the repetition.
-- **Cost on a full disk.** The removal's transaction writes one more small row. A browser over its quota only deletes, so it now also defers the erasure of the last patients of an index row, as it did that of any other; they are hidden at once. That is by reading. The hash stays until the next pull, and someone who has the file can test a guessed ID against it.
+- **Cost on a full disk.** The removal's transaction writes one more small row. That [blocked the deletion in a browser over its quota](bug-over-quota-removal-frees-nothing.md), which now stores the row afterwards. The hash stays until the next pull, and someone who has the file can test a guessed ID against it.
 - **Tests.** `LatePageTest.resyncsIfRestoreHasLostEarlyRemoval`, and "resyncs if a restore has lost an early removal" in `late-pages.test.js`; `LatePageTest.storesNoEarlyRemovalWithoutItsRecord`; `FullDiskTest.resyncsIfRestoreHasLostRemoval`, "resyncs if a restore has lost an uncommitted removal" in `storage-faults.test.js`, and the case `unsaved-removal-outlives-restore`

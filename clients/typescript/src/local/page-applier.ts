@@ -95,7 +95,7 @@ export function applyRemovals(replica: Replica, teamId: string, notices: readonl
     }
   }
   if (hashes.length > 0 && team.header.cursor !== null) {
-    replica.updateTeam(team, { earlyRemovals: [...(team.header.earlyRemovals ?? []), ...hashes] });
+    replica.addEarlyRemovals(team, hashes);
   }
 }
 

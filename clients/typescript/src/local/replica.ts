@@ -105,6 +105,17 @@ export class Replica {
     const json = JSON.stringify(Object.assign(team.header, update));
     if (json !== previousJson) {
       this.batch.metadata.set(`team/${team.id}`, json);
+      this.batch.deferrableKeys.delete(`team/${team.id}`);
+    }
+  }
+
+  /** Appends `hashes` to `earlyRemovals`. The team's row is deferrable if it has no other change. */
+  addEarlyRemovals(team: TeamReplica, hashes: readonly string[]): void {
+    const key = `team/${team.id}`;
+    const isDeferrable = !this.batch.metadata.has(key) || this.batch.deferrableKeys.has(key);
+    this.updateTeam(team, { earlyRemovals: [...(team.header.earlyRemovals ?? []), ...hashes] });
+    if (isDeferrable) {
+      this.batch.deferrableKeys.add(key);
     }
   }
 

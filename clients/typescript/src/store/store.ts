@@ -12,6 +12,8 @@ export class WriteBatch {
   erasesData = false;
   /** Whether the batch hides data, which must stay hidden even if the commit fails. */
   hidesData = false;
+  /** The keys of `metadata` whose rows the client may commit after the deletions. A store ignores it. */
+  readonly deferrableKeys = new Set<string>();
 
   isEmpty(): boolean {
     return this.metadata.size === 0 && this.segments.size === 0;
@@ -20,6 +22,7 @@ export class WriteBatch {
   clear(): void {
     this.metadata.clear();
     this.segments.clear();
+    this.deferrableKeys.clear();
     this.erasesData = this.hidesData = false;
   }
 }
