@@ -1,9 +1,11 @@
 """After SIGTERM has ended `export --follow`, its file can be moved away, and the next run repeats no line."""
 
+import contextlib
 import json
+import signal
 
 from case_support import start_command
-from checks import assert_equal, run_scenarios, wait_until
+from checks import assert_equal, assert_true, run_scenarios, wait_until
 from cluster import Cluster, create_mutation
 
 RUN_COUNT = 3
@@ -33,7 +35,27 @@ def check_rotation():
     assert_equal([written_keys.index(key) for key in exported_keys], list(range(len(written_keys))), "the changes")
 
 
+def check_failed_checkpoint():
+    """The paused node sends no page, so the checkpoint that fails is that of the signal."""
+    path, checkpoint_path = cluster.directory / "failed.jsonl", cluster.directory / "failed.jsonl.checkpoint"
+    start_command(cluster, "export", path).wait(120)
+    export = start_command(cluster, "export", path, "--follow")
+    write_and_wait(export, path, "last-visit")
+    cluster.signal_node(0, signal.SIGSTOP)
+    temporary_path = checkpoint_path.with_name(checkpoint_path.name + ".tmp")
+    while not temporary_path.is_dir():
+        with contextlib.suppress(FileExistsError):
+            temporary_path.mkdir()
+    export.terminate()
+    export.wait(60)
+    cluster.signal_node(0, signal.SIGCONT)
+    assert_true(temporary_path.name in export.output_path.read_text(), "the command has printed no failure")
+    assert_equal(path.stat().st_size, json.loads(checkpoint_path.read_text())["outputBytes"], "the size of the file")
+
+
 with Cluster("400m", partition_count=2, node_count=1, replica_count=1) as cluster:
     token = cluster.create_teams(["north"], "nurse")
     cluster.assign_patients({"p1": ["north"]})
-    run_scenarios({"the file is emptied between runs": check_rotation})
+    run_scenarios(
+        {"the file is emptied between runs": check_rotation, "the last checkpoint fails": check_failed_checkpoint}
+    )

@@ -114,9 +114,14 @@ public final class Main {
       // A signal has stopped the command's nodes, and it determines the exit code.
       Thread.currentThread().join();
     }
+    return printFailure(error, command);
+  }
+
+  /** Prints an expected {@code error} and returns the exit code. It throws any other. */
+  public static int printFailure(Exception error, CommandLine command) throws Exception {
     if ((error instanceof CompletionException || error instanceof UncheckedIOException)
         && error.getCause() instanceof Exception cause) {
-      return reportFailure(cause, command, arguments);
+      return printFailure(cause, command);
     }
     if (!(error instanceof ConfigException
         || error instanceof IOException

@@ -1,6 +1,7 @@
 package io.epochsync.cli.admin;
 
 import io.epochsync.backup.archive.FileLocks;
+import io.epochsync.cli.Main;
 import io.epochsync.storage.DurableFiles;
 import java.io.BufferedOutputStream;
 import java.io.FileDescriptor;
@@ -55,7 +56,7 @@ public final class ExportCommand implements Callable<Integer> {
   private long checkpointedBytes = -1;
 
   @Override
-  public Integer call() throws IOException {
+  public Integer call() throws Exception {
     boolean isFile = !outputFile.toString().equals("-");
     String outputName = isFile ? outputFile.toAbsolutePath().normalize().toString() : "";
     if (checkpointFile == null && isFile) {
@@ -72,12 +73,12 @@ public final class ExportCommand implements Callable<Integer> {
       if (file != null) {
         FileLocks.lockChannel(file, "another export is writing to " + outputFile);
       }
-      continueExport(file, outputName);
+      return continueExport(file, outputName);
     }
-    return 0;
   }
 
-  private void continueExport(@Nullable FileChannel file, String outputName) throws IOException {
+  /** Returns the exit code. */
+  private int continueExport(@Nullable FileChannel file, String outputName) throws Exception {
     ExportCheckpoint checkpoint =
         checkpointFile == null ? null : ExportCheckpoint.read(checkpointFile);
     boolean isContinued = checkpoint != null && checkpoint.output().equals(outputName);
@@ -99,17 +100,33 @@ public final class ExportCommand implements Callable<Integer> {
       if (checkpoint == null) {
         checkpoint = createCheckpoint(source.startSnapshot());
       }
-      try {
-        writeEvents(source, checkpoint, file, outputName);
-      } catch (IOException | RuntimeException e) {
+      // Unlike System.out, this stream reports a closed pipe.
+      OutputStream lines =
+          new BufferedOutputStream(
+              file == null
+                  ? new FileOutputStream(FileDescriptor.out)
+                  : Channels.newOutputStream(file),
+              1 << 16);
+      try (ExportMerger merger = new ExportMerger(new SnapshotFilter(source), checkpoint, lines);
+          GracefulShutdown shutdown = new GracefulShutdown(merger::cancelWait)) {
         try {
-          truncateToCheckpoint(file);
-        } catch (IOException truncationFailure) {
-          e.addSuppressed(truncationFailure);
+          writeEvents(merger, shutdown, lines, checkpoint, file, outputName);
+          return 0;
+        } catch (IOException | RuntimeException e) {
+          return handleFailure(e, file);
         }
-        throw e;
       }
     }
+  }
+
+  /** Returns the exit code. After a signal, it must run before the shutdown continues. */
+  private int handleFailure(Exception failure, @Nullable FileChannel file) throws Exception {
+    try {
+      truncateToCheckpoint(file);
+    } catch (IOException truncationFailure) {
+      failure.addSuppressed(truncationFailure);
+    }
+    return Main.printFailure(failure, spec.commandLine());
   }
 
   private FileChannel openFile() throws IOException {
@@ -129,48 +146,43 @@ public final class ExportCommand implements Callable<Integer> {
   }
 
   private void writeEvents(
-      ClusterExport source, ExportCheckpoint start, @Nullable FileChannel file, String outputName)
+      ExportMerger merger,
+      GracefulShutdown shutdown,
+      OutputStream lines,
+      ExportCheckpoint start,
+      @Nullable FileChannel file,
+      String outputName)
       throws IOException {
-    // Unlike System.out, this stream reports a closed pipe.
-    OutputStream lines =
-        new BufferedOutputStream(
-            file == null
-                ? new FileOutputStream(FileDescriptor.out)
-                : Channels.newOutputStream(file),
-            1 << 16);
-    try (ExportMerger merger = new ExportMerger(new SnapshotFilter(source), start, lines);
-        GracefulShutdown shutdown = new GracefulShutdown(merger::cancelWait)) {
-      long dueNanos = System.nanoTime();
-      IOException failure = null;
-      for (; ; failure = tryAdvance(merger)) {
-        boolean isFinished =
-            failure != null || shutdown.isRequested() || (!isFollowing && merger.isCurrent());
-        lines.flush();
-        if (checkpointFile != null && (isFinished || System.nanoTime() >= dueNanos)) {
-          long startNanos = System.nanoTime();
-          if (file != null) {
-            file.force(false);
-          }
-          long outputBytes = file == null ? 0 : file.size();
-          new ExportCheckpoint(
-                  ExportCheckpoint.FORMAT,
-                  outputName,
-                  outputBytes,
-                  merger.listPositions(),
-                  start.sequences())
-              .write(checkpointFile, () -> checkpointedBytes = outputBytes);
-          dueNanos =
-              startNanos
-                  + Math.max(
-                      MIN_CHECKPOINT_NANOS,
-                      CHECKPOINT_TIME_DIVISOR * (System.nanoTime() - startNanos));
+    long dueNanos = System.nanoTime();
+    IOException failure = null;
+    for (; ; failure = tryAdvance(merger)) {
+      boolean isFinished =
+          failure != null || shutdown.isRequested() || (!isFollowing && merger.isCurrent());
+      lines.flush();
+      if (checkpointFile != null && (isFinished || System.nanoTime() >= dueNanos)) {
+        long startNanos = System.nanoTime();
+        if (file != null) {
+          file.force(false);
         }
-        if (failure != null) {
-          throw failure;
-        }
-        if (isFinished) {
-          return;
-        }
+        long outputBytes = file == null ? 0 : file.size();
+        new ExportCheckpoint(
+                ExportCheckpoint.FORMAT,
+                outputName,
+                outputBytes,
+                merger.listPositions(),
+                start.sequences())
+            .write(checkpointFile, () -> checkpointedBytes = outputBytes);
+        dueNanos =
+            startNanos
+                + Math.max(
+                    MIN_CHECKPOINT_NANOS,
+                    CHECKPOINT_TIME_DIVISOR * (System.nanoTime() - startNanos));
+      }
+      if (failure != null) {
+        throw failure;
+      }
+      if (isFinished) {
+        return;
       }
     }
   }
