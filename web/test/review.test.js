@@ -459,14 +459,17 @@ it('explains a lost base, and shows the digits of numbers', async () => {
     baseVersion: 1e6,
     ...createEdit('p1', 'vitals', { weight: 7777 }),
   };
-  await waitUntil(async () => {
+  const result = await waitUntil(async () => {
     const response = await fetch(`${cluster.urls[0]}/v1/push`, {
       method: 'POST',
       headers: { Authorization: `Bearer ${deviceToken}`, 'Content-Type': 'application/json' },
       body: JSON.stringify({ mutations: [mutation] }).replace('7777', '70.50'),
     });
-    assert.equal((await response.json()).results[0].reason, 'base_lost');
+    const answer = (await response.json()).results?.[0];
+    assert.ok(response.status !== 503 && answer?.status !== 'retry');
+    return answer;
   });
+  assert.equal(result.reason, 'base_lost');
 
   await openReview('restored');
 

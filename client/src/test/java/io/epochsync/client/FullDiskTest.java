@@ -50,6 +50,7 @@ final class FullDiskTest extends ScriptedClientTest {
     assertThat(storage.load().copies())
         .extracting(Storage.CopyRow::patient, row -> row.baseBytes() + row.deltaBytes() > 0)
         .containsExactlyInAnyOrder(tuple("p1", true), tuple(LocalStore.hashPatientId("q0"), false));
+    assertThat(LocalStore.hashPatientId("q0")).doesNotContain("q0");
     assertThat(storage.load().purges()).hasSize(2);
     assertThat(storage.hasMarker(Storage.Marker.UNSAVED_REMOVALS)).isFalse();
   }

@@ -149,6 +149,7 @@ final class WaitingHandoffTest {
         scenario.cluster.pushMutations(scenario.leader, Scenario.NURSE, List.of(applied)));
     List<WriteStatus> expected = readStatuses();
     assertThat(expected.getFirst().result().status()).isEqualTo(MutationResult.Status.APPLIED);
+    assertThat(expected.subList(1, 3)).allMatch(status -> status.result() == null);
     String[] teams = IntStream.range(0, 16).mapToObj(index -> "t" + index).toArray(String[]::new);
     for (String team : teams) {
       scenario.awaitResult(scenario.administrator.createTeam(team));
