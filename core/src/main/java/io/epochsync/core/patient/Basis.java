@@ -87,8 +87,16 @@ public record Basis(List<Source> sources, boolean isStated, boolean isLost, Poli
   }
 
   /** Returns an equal basis that needs less memory. */
-  Basis encodeSources() {
-    return new Basis(new EncodedSources(sources), isStated, isLost, policies);
+  Basis createCompactCopy() {
+    return new Basis(
+        sources.isEmpty() ? List.of() : new EncodedSources(sources),
+        isStated,
+        isLost,
+        policies.equals(Policies.NONE)
+            ? Policies.NONE
+            : new Policies(
+                UnboxedHashes.copyOf(policies.overwriteFields),
+                UnboxedHashes.copyOf(policies.wholeRecords)));
   }
 
   boolean hasWholeRecordIds() {

@@ -18,13 +18,16 @@ public record DetachedPatient(
     List<ContentRows.Piece> pieces, long keyHorizonMillis, List<String> purgedRecords) {
   private static final int MAX_CHUNK_BYTES = 1 << 20;
 
+  /** With its header, an array of 1 MiB would take two of the collector's smallest regions. */
+  private static final int MAX_CAPTURED_CHUNK_BYTES = MAX_CHUNK_BYTES - 1024;
+
   /** Returns work for any thread that reads {@code home}, or returns null once it is deleted. */
   public static Function<Store, @Nullable DetachedPatient> captureHome(PatientCopy home) {
     ContentExport export = new ContentExport(home, PatientCopy.Role.HOME);
     long keyHorizonMillis = home.getKeyHorizonMillis();
     List<String> purgedRecords = List.copyOf(home.getPurgedRecords());
     return store -> {
-      List<ContentChunk> chunks = export.readChunks(store, MAX_CHUNK_BYTES);
+      List<ContentChunk> chunks = export.readChunks(store, MAX_CAPTURED_CHUNK_BYTES);
       return chunks.isEmpty() ? null : ofChunks(chunks, keyHorizonMillis, purgedRecords);
     };
   }

@@ -121,8 +121,7 @@ public final class HomeLedger {
   void addHeldMutation(HeldMutation held) {
     Basis basis = held.basis();
     heldMutations.put(
-        held.write().key(),
-        basis == null || basis.sources().size() < 2 ? held : held.withBasis(basis.encodeSources()));
+        held.write().key(), basis == null ? held : held.withBasis(basis.createCompactCopy()));
     if (frontier != null) {
       frontier.addWrites(List.of(held));
     }
