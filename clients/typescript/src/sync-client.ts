@@ -119,13 +119,14 @@ export class SyncClient {
   startFollowing(): void {
     this.checkOpen();
     this.shouldFollow = true;
+    this.context.largePushes.start();
     void this.updateFollowingSession();
   }
 
   /** Ends the streams and requests that `startFollowing` started. */
-  stopFollowing(): Promise<void> {
+  async stopFollowing(): Promise<void> {
     this.shouldFollow = false;
-    return this.updateFollowingSession();
+    await Promise.all([this.updateFollowingSession(), this.context.largePushes.stop()]);
   }
 
   /**
@@ -251,6 +252,8 @@ export class SyncClient {
     await this.syncMutex.runWithPermit(async () => {
       await this.stopFollowing();
       this.context.tokens.close();
+      // The application can have called `startFollowing` during the wait.
+      void this.context.largePushes.stop();
       this.context = new SyncContext(this.config, this.database, this.listeners);
       await this.database.wipe(force, foreignWriteCount);
     });
