@@ -10,7 +10,7 @@ Found by an independent tester (a model), in Chromium. The first form was a regr
 
 ## Open: another patient stays in the index row
 
-The headers of 32 copies share a row. If one of them stays, the removal puts that row, so nothing is deleted. The same holds if the removal changes another row, as a purge does. The patients are hidden, and `wipe` and a revoked membership still delete everything.
+The headers of 32 copies share a row. If one of them stays, the removal puts that row, so nothing is deleted. The same holds if the removal changes another row, as a purge does. A second tester (a model) found that the result of a queued write, and a restart between two removals, add such a put too. The patients are hidden, and `wipe` and a revoked membership still delete everything.
 
 No fix was implemented. Deleting only the segments was rejected by reading: the stored index would name missing segments, and after a restart only the removal marker would hide those copies. If a restore then lost the removal, the pull would show a copy that cannot be read. That fix needs a repair of such copies when the store opens.
 

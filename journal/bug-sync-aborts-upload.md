@@ -1,25 +1,10 @@
-# Each sync aborts a following client's upload
+# A `sync` aborts the upload of a following TypeScript client
 
-An independent tester (a model) wrote 900 KB in a following TypeScript client with an uplink of 40 KB/s, and repeated `sync` with a timeout of 8 s.
-The write was still queued after 95 s and 4.2 MB of uploads. Without the syncs, or in Java, it arrived after 24 s. Nothing was lost.
+Found by an independent tester (a model), in Node.js and Chromium. It is open. The Java client does not have it.
 
-## Cause
-
-One session runs at a time, and each push belonged to its session. The start of a `sync` stopped the following session, and its timeout stopped its own. Both aborted the open push.
-
-## Fix
-
-While the client follows, `LargePushRunner` sends each push of a write above 64 KiB with a transport that outlives the sessions. The next session waits for that push instead of sending another,
-so a patient still has one request in flight. At most four such pushes are open. `stopFollowing`, `wipe` and `close` abort them.
-
-A push of smaller writes still ends with its session.
-
-## Cost
-
-In a following client, aborting a `sync` no longer ends its large upload. `stopFollowing` during a `sync` restarts that upload once.
-The error of a push whose session has ended is not emitted; the next session repeats the push.
-
-## Tests
-
-The first test of `upload-during-sync.test.js` fails without the fix. The other two check that `stopFollowing` and `wipe` still abort the upload.
-With the fix, the tester's 12 scenarios (Node.js, Chromium and Java) each delivered the writes in 24 to 26 s. That script depends on timing, and is not in the repository.
+- **How it showed.** A following client wrote 900 KB on an uplink of 40 KB/s, and repeatedly called `sync` with an 8 s timeout. The write was still queued after 95 s. Without the syncs, it was applied after 24 s. Nothing is lost.
+- **Cause.** One session runs at a time. The start of a `sync` stops the following session, and its timeout stops its own session with the background pushes. Each aborts the open push.
+- **Failed attempt.** In fa7f245c, a large push outlived its session, and the next session waited for it. The tester's 12 scenarios passed. A second tester (a model) then found that a silent
+  connection made every `sync` time out for 128 s, where the old code delivered the write in 1 s, and that such a push had no failover. With all nodes on one origin, removals took up to 57 s instead of 6 s. That is worse than the bug, so it was undone.
+- **Rejected.** Waiting for the upload at the start of a `sync` would delay its pulls, and leave the abort at its timeout.
+- **Test.** `upload-during-sync.test.js` expects the failure.

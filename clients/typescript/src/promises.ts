@@ -26,21 +26,6 @@ export async function awaitWithTimeout<T>(
   }
 }
 
-/** Returns the result of `promise`, or throws the reason of `signal` when it aborts. */
-export async function awaitUntilAborted<T>(promise: Promise<T>, signal: AbortSignal): Promise<T> {
-  let handleAbort = (): void => undefined;
-  try {
-    return await new Promise<T>((resolve, reject) => {
-      promise.then(resolve, reject);
-      throwIfAborted(signal);
-      handleAbort = () => reject(getAbortReason(signal));
-      signal.addEventListener('abort', handleAbort);
-    });
-  } finally {
-    signal.removeEventListener('abort', handleAbort);
-  }
-}
-
 /** Runs `action`, and turns a synchronous exception into a rejection. */
 export function runAsPromise<T>(action: () => T | Promise<T>): Promise<T> {
   return new Promise((resolve) => {

@@ -119,14 +119,13 @@ export class SyncClient {
   startFollowing(): void {
     this.checkOpen();
     this.shouldFollow = true;
-    this.context.largePushes.start();
     void this.updateFollowingSession();
   }
 
   /** Ends the streams and requests that `startFollowing` started. */
-  async stopFollowing(): Promise<void> {
+  stopFollowing(): Promise<void> {
     this.shouldFollow = false;
-    await Promise.all([this.updateFollowingSession(), this.context.largePushes.stop()]);
+    return this.updateFollowingSession();
   }
 
   /**
@@ -252,8 +251,6 @@ export class SyncClient {
     await this.syncMutex.runWithPermit(async () => {
       await this.stopFollowing();
       this.context.tokens.close();
-      // The application can have called `startFollowing` during the wait.
-      void this.context.largePushes.stop();
       this.context = new SyncContext(this.config, this.database, this.listeners);
       await this.database.wipe(force, foreignWriteCount);
     });

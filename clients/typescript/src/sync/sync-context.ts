@@ -2,7 +2,6 @@ import type { ClientConfig } from '../config.js';
 import type { Listeners } from '../listeners.js';
 import type { LocalDatabase } from '../local/local-database.js';
 import { hasBodyStream } from './fetch-support.js';
-import { LargePushRunner } from './large-push-runner.js';
 import { PullState } from './puller.js';
 import { PushState } from './pusher.js';
 import { RequestOrder } from './request-order.js';
@@ -23,7 +22,6 @@ export class SyncContext {
   readonly statusSize = createStatusSizeLimit();
   readonly pullOrder = new RequestOrder();
   readonly pushOrder = new RequestOrder();
-  readonly largePushes: LargePushRunner = new LargePushRunner(this);
   /** Whether the latest request was answered by an open cluster. */
   isConnected = false;
   /** The history of the latest response that has named one. */

@@ -1,15 +1,16 @@
 import { canDependOnToken } from '../errors.js';
 import { isRemoval } from '../protocol/events.js';
 import { KeyedMutex, Semaphore } from '../semaphore.js';
-import type { Attempt, AttemptOutcome } from './attempt.js';
+import type { AttemptOutcome } from './attempt.js';
 import { proveOwner } from './cursor-authentication.js';
-import { MAX_PUSH_COUNT } from './large-push-runner.js';
 import { MAX_PULL_COUNT, PullScheduler } from './pull-scheduler.js';
 import { listPushGroups, pushMutations } from './pusher.js';
 import type { PushGroup } from './pusher.js';
 import { StatusCheck } from './status-check.js';
 import type { SyncContext } from './sync-context.js';
 import { TaskRunner } from './task-runner.js';
+
+const MAX_PUSH_COUNT = 4;
 
 /**
  * One run of `sync` or one period of following. It has a task for the team list, one for the status
@@ -170,7 +171,7 @@ export class SyncSession {
 
   /** @param skipsRunningTasks whether a task that waits for a quota keeps its delay */
   private async startPushes(runner: TaskRunner, skipsRunningTasks = false): Promise<void> {
-    const { database, largePushes, pushOrder } = this.context;
+    const { database, pushOrder } = this.context;
     const groups = await database.read(({ queue }) => listPushGroups(queue));
     for (const group of pushOrder.sortTasks(groups, MAX_PUSH_COUNT, getPushTaskName)) {
       const { team, isLarge } = group;
@@ -181,9 +182,9 @@ export class SyncSession {
       const { push, largePush } = this.context.getTeamState(team);
       this.needsFinalPull ||= runner === this.runner;
       runner.startTask(name, team, async (attempt) => {
-        const sendPush = (pushAttempt: Attempt): Promise<AttemptOutcome> =>
+        const sendPush = (): Promise<AttemptOutcome> =>
           pushMutations(
-            pushAttempt,
+            attempt,
             group,
             isLarge ? largePush : push,
             this.context.config.conflictRules,
@@ -193,9 +194,7 @@ export class SyncSession {
           outcome = await this.pushGroupMutex.runExclusive(name, () =>
             this.pushConnections.runWithPermit(() =>
               pushOrder.runRequest(name, attempt.transport, () =>
-                isLarge
-                  ? this.pulls.runLargePush(() => largePushes.runPush(name, attempt, sendPush))
-                  : sendPush(attempt),
+                isLarge ? this.pulls.runLargePush(sendPush) : sendPush(),
               ),
             ),
           );

@@ -65,7 +65,7 @@ export class Transport {
 
   constructor(
     private readonly context: SyncContext,
-    readonly signal: AbortSignal,
+    private readonly signal: AbortSignal,
   ) {
     this.peerWatcher = new PeerWatcher(context.config, context.topology, signal);
     signal.addEventListener('abort', () => {
