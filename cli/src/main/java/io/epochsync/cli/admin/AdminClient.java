@@ -206,7 +206,8 @@ final class AdminClient {
                     : ""),
             problem);
       }
-      if (delayMillis > 0) {
+      // An interrupted thread makes no further attempt.
+      if (delayMillis > 0 && !Thread.currentThread().isInterrupted()) {
         output.printProgress("Retrying after a failure at " + baseUrl + ": " + problem);
       }
       sleepMillis(delayMillis);
