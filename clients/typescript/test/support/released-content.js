@@ -1,11 +1,16 @@
 // The clients of releases 0.1.0 (commit 94f8136) and 0.2.0 (commit f4a7168) wrote stores-RELEASE/ through their
 // public calls, from the pages of the fixture write-to-purged-data and scripted push results.
-// indexeddb.json is Chromium's content. The client of release 0.3.0 (commit 9dab0d6d) wrote the same
-// data and one retained write through the fixture runner. Its indexeddb.json has the committed rows.
+// indexeddb.json is Chromium's content. The clients of releases 0.3.0 (commit 9dab0d6d) and 0.4.0 (commit 865ba9d5)
+// wrote the same data and one retained write through the fixture runner. The indexeddb.json of 0.3.0 has the committed rows.
 import assert from 'node:assert/strict';
 
 // Release 0.2.0 had already erased the text of the lost patient's held write.
-const LOST_TEXT_BY_RELEASE = { '0.1.0': '"lost text"', '0.2.0': 'erased', '0.3.0': 'erased' };
+const LOST_TEXT_BY_RELEASE = {
+  '0.1.0': '"lost text"',
+  '0.2.0': 'erased',
+  '0.3.0': 'erased',
+  '0.4.0': 'erased',
+};
 
 export const RELEASES = Object.keys(LOST_TEXT_BY_RELEASE);
 
@@ -60,6 +65,6 @@ export function assertContent(release, { patients, writes, cursor, mutations, hi
   assert.equal(mutations[0].baseVersion, 4);
   assert.equal(mutations[0].onConflict, 'hold');
   assert.deepEqual(histories[mutations[0].history], { team: 'north', cursor: 'n3' });
-  assert.deepEqual(mutations[0].after, release === '0.3.0' ? [] : undefined);
+  assert.deepEqual(mutations[0].after, release >= '0.3.0' ? [] : undefined);
   assert.equal(mutations[1].baseVersion, 0);
 }

@@ -16,15 +16,17 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Opens store-RELEASE.zip: the database and write-ahead log that the client of release 0.1.0
- * (commit 94f8136), 0.2.0 (commit f4a7168) or 0.3.0 (commit 9dab0d6d) left at {@code Runtime.halt},
- * after it stored the data asserted here. The later releases had already erased the text of the
- * lost patient's held write, and 0.3.0 has retained the write of the weight.
+ * (commit 94f8136), 0.2.0 (commit f4a7168), 0.3.0 (commit 9dab0d6d) or 0.4.0 (commit 865ba9d5) left
+ * at {@code Runtime.halt}, after it stored the data asserted here. The later releases had already
+ * erased the text of the lost patient's held write, and 0.3.0 and 0.4.0 have retained the write of
+ * the weight.
  */
 @ParameterizedClass
 @CsvSource({
   "0.1.0, '\"lost patient\"', 01a31893-3e80-7629-a73b-fa533f07a4cb, 01a31893-3e80-7fb9-b844-86c2017a2c41",
   "0.2.0, erased, 01a3185c-50cb-7d99-ac94-bb7f055378c0, 01a3185c-50cc-7afc-bb70-9bc586fee933",
-  "0.3.0, erased, 01a3185c-5005-7fb9-b844-86c2017a2c41, 01a3185c-5006-7f0f-8b43-343c5198d883"
+  "0.3.0, erased, 01a3185c-5005-7fb9-b844-86c2017a2c41, 01a3185c-5006-7f0f-8b43-343c5198d883",
+  "0.4.0, erased, 01a3185c-5005-7fb9-b844-86c2017a2c41, 01a3185c-5006-7f0f-8b43-343c5198d883"
 })
 final class ReleasedStoreTest extends ExtractedStoreTest {
   @Parameter(0)
@@ -78,7 +80,7 @@ final class ReleasedStoreTest extends ExtractedStoreTest {
     transport.history = "0";
     transport.getOpen("/v1/teams").respond(200, "{'teams':[]}");
     String pushes = readOpenPushes();
-    assertThat(pushes.contains("after")).isEqualTo(release.equals("0.3.0"));
+    assertThat(pushes.contains("after")).isEqualTo(isAtLeast("0.3.0"));
     assertThat(pushes)
         .containsSubsequence(
             noteKey,
@@ -129,7 +131,11 @@ final class ReleasedStoreTest extends ExtractedStoreTest {
     assertThat(client.listWrites().stream().map(ReleasedStoreTest::describeWrite))
         .contains("p1 queued \"acknowledged\"", "p1 queued 72")
         .filteredOn("p1 queued 70"::equals)
-        .hasSize(release.equals("0.3.0") ? 1 : 0);
+        .hasSize(isAtLeast("0.3.0") ? 1 : 0);
+  }
+
+  private boolean isAtLeast(String minRelease) {
+    return release.compareTo(minRelease) >= 0;
   }
 
   private String readOpenPushes() {
