@@ -393,9 +393,9 @@ describe('IndexedDB in Chromium', () => {
   });
 });
 
-it('marks a store of release 0.3.0 as newer at its first commit', async (context) => {
+it('marks a store of release 0.4.0 as newer at its first commit', async (context) => {
   const path = createPath();
-  copyFileSync(getReleasedFile('0.3.0', 'sqlite.db'), path);
+  copyFileSync(getReleasedFile('0.4.0', 'sqlite.db'), path);
   const store = await openSqliteStore(path);
   const readVersion = async () => Number((await store.readMetadata()).get('formatVersion'));
   const releasedVersion = await readVersion();

@@ -1,9 +1,9 @@
 import { StoreError } from '../errors.js';
 import type { WriteBatch } from '../store/store.js';
 
-/** A store of release 0.1.0 or 0.2.0 has no such row, and one of 0.3.0 has 3. Their rows are converted when they are read. */
+/** A store of release 0.1.0 or 0.2.0 has no such row, one of 0.3.0 has 3, and one of 0.4.0 has 4. Their rows are converted when they are read. */
 const FORMAT_VERSION_KEY = 'formatVersion';
-const FORMAT_VERSION = 4;
+const FORMAT_VERSION = 5;
 
 /** Throws a `StoreError` if a newer release has written `metadata`. */
 export function checkFormatVersion(metadata: ReadonlyMap<string, string>): void {

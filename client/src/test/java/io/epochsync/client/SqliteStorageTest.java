@@ -241,10 +241,10 @@ final class SqliteStorageTest {
   @Test
   void refusesNewerFormatUnchanged() throws Exception {
     Path file = directory.resolve("newer.db");
-    TestDatabases.executeSql(file, "PRAGMA user_version = 6");
+    TestDatabases.executeSql(file, "PRAGMA user_version = 7");
     byte[] expected = Files.readAllBytes(file);
     assertThatThrownBy(() -> TestDatabases.openStorage(file))
-        .hasMessageContaining("format version is 6, expected 2 to 5");
+        .hasMessageContaining("format version is 7, expected 2 to 6");
     assertThat(file).hasBinaryContent(expected);
   }
 

@@ -13,13 +13,16 @@ import java.util.List;
  * readable, because a full disk can delay its migration.
  */
 final class Schema {
-  static final int VERSION = 5;
+  static final int VERSION = 6;
 
   /** Release 0.1.0 wrote this version, which has no metadata. Release 0.2.0 wrote version 3. */
   private static final int OLDEST_VERSION = 2;
 
   /** Release 0.3.0 wrote this version, which has no offline clock and one table of writes. */
   private static final int STORE_ID_VERSION = 4;
+
+  /** Release 0.4.0 wrote this version, in which no write awaits a withdrawal. */
+  private static final int OFFLINE_CLOCK_VERSION = 5;
 
   static final String WRITE_TABLE =
       "CREATE TABLE local_write (sequence INTEGER PRIMARY KEY, data BLOB NOT NULL)";
@@ -69,7 +72,7 @@ final class Schema {
             + (version >= STORE_ID_VERSION
                 ? "needs_owner_proof, store_id, history, sent_key_millis, "
                 : "0, NULL, NULL, 0, ")
-            + (version == VERSION
+            + (version >= OFFLINE_CLOCK_VERSION
                 ? "clock_millis, clock_offset_millis, boot_id, uptime_millis"
                 : "0, 0, NULL, 0");
     List<MetadataRow> rows =
