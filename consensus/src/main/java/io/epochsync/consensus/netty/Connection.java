@@ -4,6 +4,7 @@ import io.epochsync.consensus.log.MalformedRecordException;
 import io.epochsync.consensus.runtime.Checksums;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
@@ -56,8 +57,20 @@ final class Connection extends ByteToMessageDecoder {
     controlHandler = handler;
   }
 
-  void sendControlFrame(byte[] content) {
-    send(encodeFrame(content, content.length).setInt(0, content.length | CONTROL_FLAG));
+  /** Queues a control frame, which leaves with the next {@link #send} or {@link #flush}. */
+  void queueControlFrame(byte[] content) {
+    channel.write(
+        encodeFrame(content, content.length).setInt(0, content.length | CONTROL_FLAG),
+        channel.voidPromise());
+  }
+
+  void flush() {
+    channel.flush();
+  }
+
+  /** Closes the socket once it has taken every queued frame. */
+  void closeAfterFlush() {
+    channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(_ -> close());
   }
 
   /** Calls {@code listener} once the socket is closed, with the error that closed it, if any. */

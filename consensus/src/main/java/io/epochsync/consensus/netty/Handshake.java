@@ -17,6 +17,7 @@ import java.util.stream.Stream;
  * compare their feature levels.
  *
  * @param processId a random ID that changes when the sender restarts
+ * @param fenceDigest see {@link ProcessRegistry#getDigest}
  */
 record Handshake(
     Purpose purpose,
@@ -24,7 +25,8 @@ record Handshake(
     int node,
     long processId,
     LevelRange levels,
-    RestoreNames restoreNames) {
+    RestoreNames restoreNames,
+    long fenceDigest) {
   static final int MAX_BYTES = 1 << 20;
 
   /** The levels of format version 1, which has no field for them. */
@@ -32,15 +34,16 @@ record Handshake(
 
   /** Discovery messages carry their own levels. */
   static final Handshake DISCOVERY =
-      new Handshake(Purpose.DISCOVERY, 0, 0, 0, INITIAL_LEVELS, RestoreNames.NONE);
+      new Handshake(Purpose.DISCOVERY, 0, 0, 0, INITIAL_LEVELS, RestoreNames.NONE, 0);
 
   /** Every release replies to this with its handshake, and no cluster has the ID 0. */
   static final Handshake PROBE =
-      new Handshake(Purpose.MESSAGES, 0, 0, 0, INITIAL_LEVELS, RestoreNames.NONE);
+      new Handshake(Purpose.MESSAGES, 0, 0, 0, INITIAL_LEVELS, RestoreNames.NONE, 0);
 
   private static final int MAGIC = 0x45505359;
   private static final int INITIAL_FORMAT_VERSION = 1;
-  private static final int FORMAT_VERSION = 3;
+  private static final int RESTORE_NAMES_FORMAT_VERSION = 3;
+  private static final int FORMAT_VERSION = 4;
 
   /** What a connection carries. The ordinals are part of the wire format. */
   enum Purpose {
@@ -66,7 +69,10 @@ record Handshake(
                   version == INITIAL_FORMAT_VERSION
                       ? INITIAL_LEVELS
                       : new LevelRange(input.readUnsignedByte(), input.readUnsignedByte()),
-                  version < FORMAT_VERSION ? RestoreNames.NONE : readRestoreNames(input));
+                  version < RESTORE_NAMES_FORMAT_VERSION
+                      ? RestoreNames.NONE
+                      : readRestoreNames(input),
+                  version < FORMAT_VERSION ? 0 : input.readLong());
           if (version > FORMAT_VERSION) {
             input.skipBytes(input.readableBytes());
           }
@@ -89,16 +95,17 @@ record Handshake(
             output.writeByte(levels.minimum()).writeByte(levels.maximum());
             writeNames(output, Stream.ofNullable(restoreNames.configured()).toList());
             writeNames(output, restoreNames.declared());
+            output.writeLong(fenceDigest);
           }
         });
   }
 
   Handshake withPurpose(Purpose newPurpose) {
-    return new Handshake(newPurpose, clusterId, node, processId, levels, restoreNames);
+    return new Handshake(newPurpose, clusterId, node, processId, levels, restoreNames, fenceDigest);
   }
 
-  Handshake withRestoreNames(RestoreNames names) {
-    return new Handshake(purpose, clusterId, node, processId, levels, names);
+  Handshake withState(RestoreNames names, long newFenceDigest) {
+    return new Handshake(purpose, clusterId, node, processId, levels, names, newFenceDigest);
   }
 
   /** Returns whether the sender runs as {@code otherNode} of that cluster and history. */

@@ -32,8 +32,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The production {@link Network}: one TCP connection per pair of nodes that exchange messages, and
- * a second one for bulk transfers. No frame is sent before both sides have checked the other's
- * {@link Handshake}. Owned by the event loop, except where a method says otherwise.
+ * a second one for bulk transfers. Idle ones are closed. No frame is sent before both sides have
+ * checked the other's {@link Handshake}. Owned by the event loop, except where a method says
+ * otherwise.
  *
  * <p>A node ID has one process. A new one replaces the current one, unless another process responds
  * at the node's address. The other of the two is fenced in the {@link ProcessRegistry}, and halts
@@ -43,6 +44,11 @@ public final class NettyNetwork implements Network, AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(NettyNetwork.class);
   private static final long HANDSHAKE_TIMEOUT_MILLIS = 5_000;
   private static final long WARNING_INTERVAL_MILLIS = 5_000;
+
+  /**
+   * A connection closes after one to two such intervals without a frame. Each new one costs TLS.
+   */
+  private static final long IDLE_CHECK_MILLIS = 120_000;
 
   private final NettyEventLoop loop;
   private final LevelRange levels;
@@ -111,8 +117,10 @@ public final class NettyNetwork implements Network, AutoCloseable {
             localNode,
             loop.getRandom().nextLong(),
             levels,
-            RestoreNames.NONE);
+            RestoreNames.NONE,
+            0);
     receiver = frameReceiver;
+    scheduleIdleCheck();
   }
 
   @Override
@@ -166,6 +174,21 @@ public final class NettyNetwork implements Network, AutoCloseable {
           serverChannel.close();
           processes.close();
           List.copyOf(peers.keySet()).forEach(this::removeAddress);
+        });
+  }
+
+  /** Ends the connections that have carried no frame since the previous call. */
+  void endIdleConnections() {
+    List.copyOf(peers.values())
+        .forEach(peer -> peer.links.values().forEach(PeerLink::endIdleSessions));
+  }
+
+  private void scheduleIdleCheck() {
+    loop.schedule(
+        IDLE_CHECK_MILLIS,
+        () -> {
+          endIdleConnections();
+          scheduleIdleCheck();
         });
   }
 
@@ -223,7 +246,6 @@ public final class NettyNetwork implements Network, AutoCloseable {
     getPeer(remote.node()).acceptConnection(connection, remote, reply);
   }
 
-  /** Each connection carries a new fence before any further frame. */
   private void addFences(List<ProcessRegistry.Fence> candidates) {
     Handshake local = identity;
     if (local != null
@@ -235,10 +257,8 @@ public final class NettyNetwork implements Network, AutoCloseable {
                   + " since this one started, so the peers refuse this one; run only one process with this nodeId"));
       return;
     }
-    List<ProcessRegistry.Fence> added = processes.addFences(candidates);
-    if (!added.isEmpty()) {
-      byte[] frame = ProcessRegistry.encodeFences(added);
-      List.copyOf(peers.values()).forEach(peer -> peer.applyFences(frame));
+    if (processes.addFences(candidates)) {
+      List.copyOf(peers.values()).forEach(Peer::disconnectIfFenced);
     }
   }
 
@@ -246,18 +266,11 @@ public final class NettyNetwork implements Network, AutoCloseable {
     addFences(List.of(processes.createFence(processId)));
   }
 
-  private void sendFences(Connection connection) {
-    List<ProcessRegistry.Fence> fences = processes.getFences();
-    if (!fences.isEmpty()) {
-      connection.sendControlFrame(ProcessRegistry.encodeFences(fences));
-    }
-  }
-
   private Handshake requireIdentity() {
     if (identity == null) {
       throw new UnavailableException("the network is not running");
     }
-    return identity.withRestoreNames(restoreNames.get());
+    return identity.withState(restoreNames.get(), processes.getDigest());
   }
 
   private void requireCompatiblePeer(Handshake remote) {
@@ -319,12 +332,10 @@ public final class NettyNetwork implements Network, AutoCloseable {
       links.values().forEach(PeerLink::closeConnections);
     }
 
-    void applyFences(byte[] frame) {
+    void disconnectIfFenced() {
       Long processId = processes.findCurrentProcess(node);
       if (processId != null && processes.isFenced(processId)) {
         closeConnections(); // That process learns of its fence when it dials again.
-      } else {
-        List.copyOf(links.values()).forEach(link -> link.sendControlFrame(frame));
       }
     }
 
@@ -349,7 +360,9 @@ public final class NettyNetwork implements Network, AutoCloseable {
                   String.valueOf(connection.getChannel().remoteAddress()), describeFencedProcess());
               // An immediate close could discard the fences, which make that process halt.
               connection.setFrameHandler(MAX_FRAME_BYTES, _ -> {});
-              sendFences(connection);
+              connection.queueControlFrame(
+                  ProcessRegistry.encodeFences(processes.listFencesAfter(0)));
+              connection.flush();
               loop.schedule(HANDSHAKE_TIMEOUT_MILLIS, connection::close);
             } else {
               addConnection(connection, remote, node < requireIdentity().node());
@@ -404,12 +417,16 @@ public final class NettyNetwork implements Network, AutoCloseable {
         closeConnections();
         processes.setCurrentProcess(node, remote.processId());
       }
-      sendFences(connection);
-      connection.setControlHandler(frame -> addFences(ProcessRegistry.decodeFences(frame)));
       Receiver target = requireNonNull(receiver);
-      connection.setFrameHandler(
-          MAX_FRAME_BYTES, frame -> loop.runOrHalt(() -> target.onFrame(node, frame)));
-      getLink(remote.purpose()).addConnection(connection, isPreferred);
+      getLink(remote.purpose())
+          .addSession(
+              new PeerSession(
+                  connection,
+                  processes,
+                  remote.fenceDigest(),
+                  frame -> loop.runOrHalt(() -> target.onFrame(node, frame)),
+                  NettyNetwork.this::addFences),
+              isPreferred);
     }
 
     private PeerLink createLink(Purpose purpose) {

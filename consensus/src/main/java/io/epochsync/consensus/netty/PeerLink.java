@@ -11,6 +11,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The path to one peer for one {@link Handshake.Purpose}. It sends on a connection that either side
@@ -23,7 +24,7 @@ final class PeerLink {
   private final EventLoop loop;
   private final Owner owner;
   private final Deque<ByteBuf> queuedFrames = new ArrayDeque<>();
-  private final List<Connection> connections = new ArrayList<>();
+  private final List<PeerSession> sessions = new ArrayList<>();
   private long queuedBytes;
   private long nextDialMillis;
   private boolean isDialing;
@@ -32,7 +33,7 @@ final class PeerLink {
 
   /** The network that the link belongs to. */
   interface Owner {
-    /** Opens a connection. It is passed to {@link #addConnection} before the future completes. */
+    /** Opens a connection. It is passed to {@link #addSession} before the future completes. */
     CompletableFuture<Void> dial();
 
     void reportFailure(boolean isRefused);
@@ -45,34 +46,35 @@ final class PeerLink {
   }
 
   void send(byte[] frame, int length) {
-    if (connections.isEmpty() && queuedBytes < Sockets.MAX_QUEUED_BYTES) {
+    PeerSession session = findSession();
+    if (session == null && queuedBytes < Sockets.MAX_QUEUED_BYTES) {
       queuedFrames.add(Connection.encodeFrame(frame, length));
       queuedBytes += length;
       scheduleDial();
-    } else if (!connections.isEmpty() && connections.getFirst().getChannel().isWritable()) {
-      connections.getFirst().send(Connection.encodeFrame(frame, length));
+    } else if (session != null && session.getConnection().getChannel().isWritable()) {
+      session.send(Connection.encodeFrame(frame, length));
     } else {
       scheduleFailureReport();
     }
   }
 
-  /** Adds a connection whose handshake is complete. */
-  void addConnection(Connection connection, boolean isPreferred) {
+  void addSession(PeerSession session, boolean isPreferred) {
     if (isClosed) {
-      connection.close();
+      session.getConnection().close();
       return;
     }
-    connections.add(isPreferred ? 0 : connections.size(), connection);
-    connection.addCloseListener(_ -> onClosed(connection));
-    drainQueue(connection::send);
+    sessions.add(isPreferred ? 0 : sessions.size(), session);
+    session.getConnection().addCloseListener(_ -> onClosed(session));
+    drainQueue(session::send);
   }
 
-  void sendControlFrame(byte[] content) {
-    List.copyOf(connections).forEach(connection -> connection.sendControlFrame(content));
+  /** See {@link PeerSession#endIfIdle}. */
+  void endIdleSessions() {
+    List.copyOf(sessions).forEach(PeerSession::endIfIdle);
   }
 
   void closeConnections() {
-    List.copyOf(connections).forEach(Connection::close);
+    List.copyOf(sessions).forEach(session -> session.getConnection().close());
   }
 
   void close() {
@@ -81,8 +83,20 @@ final class PeerLink {
     drainQueue(ByteBuf::release);
   }
 
-  private void onClosed(Connection connection) {
-    connections.remove(connection);
+  private @Nullable PeerSession findSession() {
+    for (PeerSession session : sessions) {
+      if (!session.isEnding()) {
+        return session;
+      }
+    }
+    return null;
+  }
+
+  private void onClosed(PeerSession session) {
+    sessions.remove(session);
+    if (session.isEnding()) {
+      return;
+    }
     scheduleFailureReport();
     // A refusal proves that the peer is down. Its listening socket can outlive this one briefly.
     scheduleDial();
@@ -97,7 +111,7 @@ final class PeerLink {
   }
 
   private boolean needsConnection() {
-    return connections.isEmpty() && !isClosed;
+    return findSession() == null && !isClosed;
   }
 
   private void dial() {

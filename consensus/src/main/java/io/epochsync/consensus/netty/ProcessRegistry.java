@@ -10,11 +10,10 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -37,10 +36,15 @@ final class ProcessRegistry {
   /** {@code sequence} exceeds that of each fence that its creator knew. The lowest is evicted. */
   record Fence(long sequence, long processId) {}
 
+  /** {@code version} is that of the registry with {@code fence}. */
+  private record Entry(Fence fence, long version) {}
+
   private final Map<Integer, Long> currentProcesses = new TreeMap<>();
   private final NavigableSet<Fence> fences =
       new TreeSet<>(Comparator.comparingLong(Fence::sequence).thenComparingLong(Fence::processId));
-  private final Set<Long> fencedProcesses = new HashSet<>();
+  private final Map<Long, Entry> entriesByProcess = new HashMap<>();
+  private long version;
+  private long digest;
   private @Nullable StateFile file;
 
   static byte[] encodeFences(Collection<Fence> fences) {
@@ -74,40 +78,68 @@ final class ProcessRegistry {
   }
 
   boolean isFenced(long processId) {
-    return fencedProcesses.contains(processId);
+    return entriesByProcess.containsKey(processId);
   }
 
-  List<Fence> getFences() {
-    return List.copyOf(fences);
+  /** Returns a number that is 0 without fences, and grows with each one that this process adds. */
+  long getVersion() {
+    return version;
+  }
+
+  /** Returns the sum of the fenced process IDs. They are random, so it identifies their set. */
+  long getDigest() {
+    return digest;
+  }
+
+  /** Returns the fences that were added after {@link #getVersion} was {@code knownVersion}. */
+  List<Fence> listFencesAfter(long knownVersion) {
+    return entriesByProcess.values().stream()
+        .filter(entry -> entry.version > knownVersion)
+        .map(Entry::fence)
+        .toList();
   }
 
   Fence createFence(long processId) {
     return new Fence(fences.isEmpty() ? 0 : fences.last().sequence() + 1, processId);
   }
 
-  /** Returns those of {@code candidates} that are new, and recent enough to be kept. */
-  List<Fence> addFences(List<Fence> candidates) {
-    List<Fence> added = new ArrayList<>();
+  /**
+   * Returns whether one of {@code candidates} is new, and recent enough to be kept. Several nodes
+   * can fence one process, and all keep the highest sequence, so that they evict the same fences.
+   */
+  boolean addFences(List<Fence> candidates) {
+    long oldVersion = version;
     for (Fence fence : candidates) {
-      if (fencedProcesses.add(fence.processId())) {
-        fences.add(fence);
-        added.add(fence);
+      Entry known = entriesByProcess.get(fence.processId());
+      boolean isTooOld = fences.size() >= MAX_FENCE_COUNT && fences.lower(fence) == null;
+      if (isTooOld || (known != null && known.fence.sequence() >= fence.sequence())) {
+        continue;
       }
+      if (known != null) {
+        removeFence(known.fence);
+      } else if (fences.size() >= MAX_FENCE_COUNT) {
+        removeFence(fences.first());
+      }
+      fences.add(fence);
+      entriesByProcess.put(fence.processId(), new Entry(fence, ++version));
+      digest += fence.processId();
     }
-    while (fences.size() > MAX_FENCE_COUNT) {
-      fencedProcesses.remove(fences.removeFirst().processId());
-    }
-    added.removeIf(fence -> !fences.contains(fence));
-    if (!added.isEmpty()) {
+    if (version != oldVersion) {
       saveFile();
     }
-    return added;
+    return version != oldVersion;
   }
 
   void close() {
     if (file != null) {
       file.close();
     }
+  }
+
+  private void removeFence(Fence fence) {
+    fences.remove(fence);
+    entriesByProcess.remove(fence.processId());
+    digest -= fence.processId();
   }
 
   /** No connection waits for the write, so a node with a full disk stays reachable. */

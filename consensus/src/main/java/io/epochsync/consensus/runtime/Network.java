@@ -6,10 +6,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /**
- * Frames between the nodes of one cluster. Connections open on demand. A frame can be lost,
- * delayed, reordered or duplicated, but never altered, and no frame of a peer's earlier process
- * arrives after a frame of its later one. All methods, callbacks and futures run on the main
- * shard's loop.
+ * Frames between the nodes of one cluster. Connections open on demand, and close when idle. A frame
+ * can be lost, delayed, reordered or duplicated, but never altered, and no frame of a peer's
+ * earlier process arrives after a frame of its later one. All methods, callbacks and futures run on
+ * the main shard's loop.
  */
 public interface Network {
   /** The largest frame, discovery request or discovery response. */
@@ -20,9 +20,9 @@ public interface Network {
     void onFrame(int sourceNode, byte[] frame);
 
     /**
-     * Reports that frames to or from {@code node} may have been lost. A connection that closes is
+     * Reports that frames to or from {@code node} may have been lost. A connection that fails is
      * opened again at once, so the end of a peer's process is reported as a refusal without any
-     * send.
+     * send, unless the two nodes have exchanged no frame for minutes.
      *
      * @param isRefused whether the peer's host refused a connection, which means that the peer's
      *     process is not running

@@ -13,6 +13,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
+import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -40,9 +41,7 @@ final class NettyNetworkTest {
   private static final long CLUSTER_ID = 7;
   private static final LevelRange LEVELS = new LevelRange(2, 3);
   private static final byte[] FRAME = {1, 2, 3};
-  private static final byte[] HANDSHAKE =
-      new Handshake(Handshake.Purpose.MESSAGES, CLUSTER_ID, 1, 1, LEVELS, RestoreNames.NONE)
-          .encode();
+  private static final byte[] HANDSHAKE = encodeHandshake(1, 1, 0);
 
   private final List<Node> nodes = new ArrayList<>();
 
@@ -135,12 +134,7 @@ final class NettyNetworkTest {
   void newProcessOfPeerClosesConnectionOfItsEarlierOne() throws Exception {
     Node receiver = new Node(CLUSTER_ID, 0, null);
     try (Socket earlier = connectAsPeer(receiver, HANDSHAKE);
-        Socket later =
-            connectAsPeer(
-                receiver,
-                new Handshake(
-                        Handshake.Purpose.MESSAGES, CLUSTER_ID, 1, 2, LEVELS, RestoreNames.NONE)
-                    .encode())) {
+        Socket later = connectAsPeer(receiver, encodeHandshake(1, 2, 0))) {
       assertThat(earlier.getInputStream().read()).isEqualTo(-1);
       later.getOutputStream().write(encodeFrame(FRAME));
       assertThat(receiver.frames.take()).isEqualTo(FRAME);
@@ -184,6 +178,101 @@ final class NettyNetworkTest {
     other.frames.take();
 
     assertFenced(replaced, other);
+  }
+
+  @Test
+  void fenceIsSentOnlyWithTheNextFrame() throws Exception {
+    Node witness = new Node(CLUSTER_ID, 0, null);
+    try (Socket peer = connectAsPeer(witness, encodeHandshake(2, 9, 0))) {
+      connectAsPeer(witness, encodeHandshake(1, 1, 0)).close();
+      connectAsPeer(witness, encodeHandshake(1, 2, 0)).close();
+      witness.runOnLoop(() -> {});
+      assertThat(peer.getInputStream().available()).isZero();
+
+      witness.runOnLoop(() -> witness.network.send(2, FRAME, FRAME.length));
+      witness.runOnLoop(() -> witness.network.send(2, FRAME, FRAME.length));
+      assertThat(ProcessRegistry.decodeFences(readFrame(peer)))
+          .containsExactly(new ProcessRegistry.Fence(0, 1));
+      assertThat(readFrame(peer)).isEqualTo(FRAME);
+      assertThat(readFrame(peer)).isEqualTo(FRAME);
+    }
+  }
+
+  @Test
+  void newConnectionCarriesTheFencesOnlyIfThePeerHasOthers() throws Exception {
+    Node witness = new Node(CLUSTER_ID, 0, null);
+    connectAsPeer(witness, encodeHandshake(1, 5, 0)).close();
+    connectAsPeer(witness, encodeHandshake(1, 6, 0)).close();
+    try (Socket informed = connectAsPeer(witness, encodeHandshake(2, 8, 5));
+        Socket uninformed = connectAsPeer(witness, encodeHandshake(3, 9, 0))) {
+      witness.runOnLoop(() -> witness.network.send(2, FRAME, FRAME.length));
+
+      assertThat(readFrame(informed)).isEqualTo(FRAME);
+      assertThat(ProcessRegistry.decodeFences(readFrame(uninformed)))
+          .containsExactly(new ProcessRegistry.Fence(0, 5));
+    }
+  }
+
+  @Test
+  void registriesEvictTheSameFencesWhateverTheirOrder() {
+    List<ProcessRegistry.Fence> fences =
+        new ArrayList<>(
+            LongStream.rangeClosed(1, ProcessRegistry.MAX_FENCE_COUNT + 1)
+                .mapToObj(id -> new ProcessRegistry.Fence(id, id))
+                .toList());
+    fences.add(new ProcessRegistry.Fence(Long.MAX_VALUE, 1));
+    ProcessRegistry first = new ProcessRegistry();
+    ProcessRegistry second = new ProcessRegistry();
+    first.addFences(fences);
+    second.addFences(fences.reversed());
+
+    assertThat(first.getDigest()).isEqualTo(second.getDigest());
+    assertThat(first.isFenced(1)).isTrue();
+    assertThat(first.isFenced(2)).isFalse();
+    assertThat(first.addFences(fences)).isFalse();
+  }
+
+  @Test
+  void idleConnectionClosesAfterTheFramesInFlight() throws Exception {
+    Node node = new Node(CLUSTER_ID, 0, null);
+    try (Socket peer = connectAsPeer(node, HANDSHAKE)) {
+      node.runOnLoop(node.network::endIdleConnections);
+      node.runOnLoop(() -> node.network.send(1, FRAME, FRAME.length));
+      node.runOnLoop(node.network::endIdleConnections);
+      assertThat(readFrame(peer)).isEqualTo(FRAME);
+      assertThat(peer.getInputStream().available()).isZero();
+
+      node.runOnLoop(node.network::endIdleConnections);
+      assertThat(readFrame(peer)).as("the notice of the end").isEmpty();
+      peer.getOutputStream().write(encodeFrame(FRAME));
+      assertThat(node.frames.take()).isEqualTo(FRAME);
+
+      node.runOnLoop(node.network::endIdleConnections);
+      node.runOnLoop(node.network::endIdleConnections);
+      assertThat(peer.getInputStream().read()).isEqualTo(-1);
+    }
+    node.runOnLoop(() -> {});
+    assertThat(node.failedNode).isNotDone();
+  }
+
+  @Test
+  void closingIdleConnectionsLosesNoFrameAndReportsNoFailure() throws Exception {
+    X509Bundle authority = createAuthority();
+    PeerTls tls = createTls(authority, authority);
+    List<Node> pair =
+        List.of(new Node(CLUSTER_ID, 0, () -> tls), new Node(CLUSTER_ID, 1, () -> tls));
+    for (int round = 0; round < 40; round++) {
+      for (Node node : pair.subList(0, 1 + round % 2)) {
+        node.loop.execute(node.network::endIdleConnections);
+        node.loop.execute(node.network::endIdleConnections);
+      }
+      pair.getLast().sendFrame(pair.getFirst(), FRAME);
+      pair.getFirst().sendFrame(pair.getLast(), FRAME);
+      for (Node node : pair) {
+        assertThat(node.frames.take()).isEqualTo(FRAME);
+      }
+    }
+    assertThat(pair).noneMatch(node -> node.failedNode.isDone());
   }
 
   @Test
@@ -272,7 +361,7 @@ final class NettyNetworkTest {
   @Test
   void handshakeParserAcceptsLaterVersionAndSurvivesMutations() {
     byte[] newer = Arrays.copyOf(HANDSHAKE, HANDSHAKE.length + 4);
-    newer[5] = 4;
+    newer[5] = 5;
     assertThat(Handshake.decode(newer).levels()).isEqualTo(LEVELS);
     LongStream.range(0, 50)
         .forEach(seed -> new RandomValues(seed).fuzzParser(HANDSHAKE, Handshake::decode));
@@ -297,6 +386,26 @@ final class NettyNetworkTest {
     socket.getOutputStream().write(encoded);
     assertThat(socket.getInputStream().readNBytes(encoded.length)).hasSameSizeAs(encoded);
     return socket;
+  }
+
+  private static byte[] encodeHandshake(int node, long processId, long fenceDigest) {
+    return new Handshake(
+            Handshake.Purpose.MESSAGES,
+            CLUSTER_ID,
+            node,
+            processId,
+            LEVELS,
+            RestoreNames.NONE,
+            fenceDigest)
+        .encode();
+  }
+
+  /** Returns the content of the next frame or control frame. */
+  private static byte[] readFrame(Socket socket) throws IOException {
+    DataInputStream input = new DataInputStream(socket.getInputStream());
+    int length = input.readInt() & Integer.MAX_VALUE;
+    input.skipNBytes(Integer.BYTES);
+    return input.readNBytes(length);
   }
 
   private static byte[] encodeFrame(byte[] content) {
@@ -346,6 +455,10 @@ final class NettyNetworkTest {
       nodes.add(this);
       network = NettyNetwork.bind(loop, new InetSocketAddress("127.0.0.1", 0), tls, levels);
       CompletableFuture.runAsync(() -> network.start(clusterId, id, this), loop::execute).join();
+    }
+
+    void runOnLoop(Runnable task) {
+      CompletableFuture.runAsync(task, loop::execute).join();
     }
 
     String getAddress() {
