@@ -20,6 +20,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(300)
 final class NodeLifecycleIT {
   private static final List<String> PATIENTS = List.of("a", "b", "c", "d", "e", "f");
+  private static final int NICENESS_FIELD_INDEX = 18;
 
   @TempDir private Path directory;
 
@@ -61,6 +62,18 @@ final class NodeLifecycleIT {
       cluster.startNode(3);
       cluster.waitUntilReady(3);
       assertThat(admin.readJson("status").path("nodes")).hasSize(4);
+    }
+  }
+
+  @Test
+  void flushThreadHasTheNicenessOfTheCompactionThread() throws Exception {
+    LocalClusterOptions options =
+        LocalClusterOptions.of(directory, 1, 1, LocalClusterOptions.findFreeBasePort(1));
+    try (LocalCluster cluster = LocalCluster.start(options.withJvmOptions(List.of("-Xmx512m")))) {
+      long processId = cluster.getProcess(0).pid();
+
+      assertThat(readNiceness(processId, "rocksdb:high"))
+          .isEqualTo(readNiceness(processId, "compaction"));
     }
   }
 
@@ -196,5 +209,21 @@ final class NodeLifecycleIT {
       process.destroyForcibly();
     }
     return Files.readString(logFile);
+  }
+
+  private static int readNiceness(long processId, String threadName) throws IOException {
+    try (var threads = Files.newDirectoryStream(Path.of("/proc/" + processId + "/task"))) {
+      for (Path thread : threads) {
+        try {
+          String status = Files.readString(thread.resolve("stat"));
+          if (status.contains("(" + threadName + ")")) {
+            return Integer.parseInt(status.split(" ", -1)[NICENESS_FIELD_INDEX]);
+          }
+        } catch (IOException _) {
+          // The thread has ended.
+        }
+      }
+    }
+    throw new AssertionError("process " + processId + " has no thread " + threadName);
   }
 }

@@ -5,9 +5,10 @@ import org.rocksdb.RateLimiterMode;
 
 /**
  * Limits the rate at which compactions read, so that they leave the CPU and the disk to live
- * writes. Flushes and the callers' reads are not limited. The rate doubles with each level-0 file
- * beyond those that start a compaction, so the limit is gone long before a write waits.
- * Thread-safe.
+ * writes. The callers' reads are not limited. RocksDB charges a flush for reading the index and the
+ * filter of its new file, so the rate is high while a caller waits for one. The rate doubles with
+ * each level-0 file beyond those that start a compaction, so the limit is gone long before a write
+ * waits. Thread-safe.
  */
 final class CompactionThrottle implements AutoCloseable {
   static final long SATURATED_BYTES_PER_SECOND = 2L << 20;
@@ -35,10 +36,11 @@ final class CompactionThrottle implements AutoCloseable {
   private boolean isIdle;
   private boolean isSaturated;
 
-  /** The most urgent compaction that runs or waits sets the rate. */
+  /** The most urgent job that runs or waits sets the rate. */
   enum Urgency {
     BACKGROUND,
     ERASURE,
+    FLUSH,
     UNLIMITED
   }
 
@@ -62,7 +64,7 @@ final class CompactionThrottle implements AutoCloseable {
     updateRate();
   }
 
-  /** Adds {@code count}, which can be negative, to the compactions that have {@code urgency}. */
+  /** Adds {@code count}, which can be negative, to the jobs that have {@code urgency}. */
   synchronized void addDemand(Urgency urgency, int count) {
     demandCounts[urgency.ordinal()] += count;
     updateRate();
@@ -87,8 +89,8 @@ final class CompactionThrottle implements AutoCloseable {
                 levelZeroFileCount - (long) CompactionPlanner.SPLIT_FILE_COUNT,
                 0,
                 MAX_DOUBLING_COUNT);
-    limiter.setBytesPerSecond(
-        Math.max(bytesPerSecond << doublingCount, isIdle ? IDLE_BYTES_PER_SECOND : 0));
+    long minBytesPerSecond = isIdle || hasDemand(Urgency.FLUSH) ? IDLE_BYTES_PER_SECOND : 0;
+    limiter.setBytesPerSecond(Math.max(bytesPerSecond << doublingCount, minBytesPerSecond));
   }
 
   private boolean hasDemand(Urgency urgency) {

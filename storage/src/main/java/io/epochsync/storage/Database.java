@@ -44,7 +44,7 @@ final class Database implements AutoCloseable {
   private final Object flushLock = new Object();
   private volatile long flushedSequence;
 
-  private Database(NativeDatabase database, Path directory) {
+  Database(NativeDatabase database, Path directory) {
     this.database = database;
     this.directory = directory;
     compactor = new Compactor(database);
@@ -172,10 +172,7 @@ final class Database implements AutoCloseable {
     synchronized (flushLock) {
       if (flushedSequence < sequence) {
         long includedSequence = getLastSequence();
-        try (FlushOptions options = new FlushOptions()) {
-          options.setWaitForFlush(true).setAllowWriteStall(true);
-          database.runUntilSpaceIsAvailable(rocks -> rocks.flush(options));
-        }
+        database.runUntilSpaceIsAvailable(this::flushMemtables);
         flushMarker.writeSequence(includedSequence);
         flushedSequence = includedSequence;
         compactor.checkLevelZero();
@@ -224,6 +221,15 @@ final class Database implements AutoCloseable {
   public void close() {
     database.close();
     compactor.stop();
+  }
+
+  private void flushMemtables(RocksDB rocks) throws RocksDBException {
+    database.getThrottle().addDemand(Urgency.FLUSH, 1);
+    try (FlushOptions options = new FlushOptions()) {
+      rocks.flush(options.setWaitForFlush(true).setAllowWriteStall(true));
+    } finally {
+      database.getThrottle().addDemand(Urgency.FLUSH, -1);
+    }
   }
 
   /** Returns whether the scan continues. */

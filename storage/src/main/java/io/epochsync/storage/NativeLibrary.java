@@ -4,7 +4,10 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import org.rocksdb.Env;
 import org.rocksdb.NativeLibraryLoader;
+import org.rocksdb.Priority;
 import org.rocksdb.RocksDB;
 
 /** Loads RocksDB. Its default loader would leave 15 MB in the temporary directory per crash. */
@@ -30,6 +33,19 @@ final class NativeLibrary {
     } catch (IOException e) {
       throw new UncheckedIOException("cannot extract the RocksDB library to java.io.tmpdir", e);
     }
+    startFlushThread();
     loaded = true;
+  }
+
+  /**
+   * A native thread inherits the niceness of its creator, so this gives flushes the priority of the
+   * checkpoints that wait for them. {@link Env#lowerThreadPoolCPUPriority} would set niceness 19,
+   * at which a flush starves on a busy machine.
+   */
+  private static void startFlushThread() {
+    CompletableFuture.runAsync(
+            () -> Env.getDefault().setBackgroundThreads(1, Priority.HIGH),
+            task -> Thread.ofPlatform().priority(Thread.MIN_PRIORITY).start(task))
+        .join();
   }
 }

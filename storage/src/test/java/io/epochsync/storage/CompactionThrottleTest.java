@@ -3,9 +3,14 @@ package io.epochsync.storage;
 import static io.epochsync.storage.CompactionThrottle.BACKGROUND_BYTES_PER_SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochsync.core.testing.Conditions;
 import io.epochsync.storage.CompactionThrottle.Urgency;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.rocksdb.RateLimiter;
+import org.rocksdb.RocksDB;
 
 class CompactionThrottleTest {
   private static final long UNREACHABLE_BYTES_PER_SECOND = 10L << 30;
@@ -38,6 +43,27 @@ class CompactionThrottleTest {
       throttle.addDemand(Urgency.ERASURE, 1);
       assertThat(throttle.getLimiter().getBytesPerSecond())
           .isEqualTo(CompactionThrottle.MIN_ERASURE_BYTES_PER_SECOND);
+    }
+  }
+
+  @Test
+  void limitIsHighDuringAFlushOnASaturatedMachine(@TempDir Path directory) throws Exception {
+    NativeDatabase handles = NativeDatabase.open(directory);
+    try (Database database = new Database(handles, directory)) {
+      database.setCpuLoad(0.95);
+      long sequence = database.write(batch -> batch.put(new byte[] {1}, new byte[] {2}));
+      RateLimiter limiter = handles.getThrottle().getLimiter();
+      handles.runUntilSpaceIsAvailable(RocksDB::pauseBackgroundWork);
+
+      var flush = CompletableFuture.runAsync(() -> database.flush(sequence));
+      Conditions.waitUntil(
+          "the limit is raised",
+          () -> limiter.getBytesPerSecond() == CompactionThrottle.IDLE_BYTES_PER_SECOND);
+      handles.runUntilSpaceIsAvailable(RocksDB::continueBackgroundWork);
+      flush.get();
+
+      assertThat(limiter.getBytesPerSecond())
+          .isEqualTo(CompactionThrottle.SATURATED_BYTES_PER_SECOND);
     }
   }
 
