@@ -27,6 +27,7 @@ import io.epochsync.storage.RocksStoreProvider;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.netty.util.NetUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -103,6 +104,7 @@ public final class Node implements AutoCloseable {
   private void startComponents(boolean createsCluster) throws IOException {
     TemporaryDirectoryCheck.requireExecutableFiles(Path.of(System.getProperty("java.io.tmpdir")));
     KernelCheck.checkSocketCalls();
+    KernelCheck.findBacklogWarning(NetUtil.SOMAXCONN).ifPresent(LOGGER::warn);
     MemoryPool memory =
         config
             .limits()

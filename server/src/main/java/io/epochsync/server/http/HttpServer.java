@@ -17,6 +17,8 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoEventLoop;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.RecvByteBufAllocator;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
@@ -37,7 +39,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Serves a list of routes over HTTP/1.1. Any thread may call its methods. */
 public final class HttpServer implements AutoCloseable {
+  /** Linux lowers it to {@code net.core.somaxconn}. */
   private static final int ACCEPT_BACKLOG = 65_535;
+
+  /** A loop that is busy with a burst polls only every few milliseconds. */
+  private static final int MAX_ACCEPTS_PER_POLL = 1_024;
 
   /** Below the state thread, which every request needs, and above the workers. */
   private static final int IO_THREAD_PRIORITY = Thread.NORM_PRIORITY - 1;
@@ -134,6 +140,7 @@ public final class HttpServer implements AutoCloseable {
             .group(eventLoops)
             .channel(EpollServerSocketChannel.class)
             .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
+            .option(ChannelOption.RECVBUF_ALLOCATOR, createAcceptLimit())
             .option(ChannelOption.SO_REUSEADDR, true)
             .childOption(ChannelOption.SO_LINGER, 0)
             .childOption(
@@ -164,6 +171,16 @@ public final class HttpServer implements AutoCloseable {
     eventLoops
         .shutdownGracefully(0, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS)
         .awaitUninterruptibly();
+  }
+
+  /**
+   * By default, Netty's epoll listener accepts one connection for each poll: it reports the new
+   * descriptor as a byte count, which its check for more data takes for a short read.
+   */
+  private static RecvByteBufAllocator createAcceptLimit() {
+    return new ServerChannelRecvByteBufAllocator()
+        .respectMaybeMoreData(false)
+        .maxMessagesPerRead(MAX_ACCEPTS_PER_POLL);
   }
 
   private void initializeConnection(Channel channel, WatchdogSupervisor supervisor) {

@@ -8,6 +8,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.nio.ByteBuffer;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +23,20 @@ public final class KernelCheck {
   /** Far more than the receive buffer and the low watermark permit. */
   private static final int MAX_WRITTEN_BYTES = 16 << 20;
 
+  /** The default since Linux 5.4. A storm of the reference workload fits in it. */
+  private static final int MIN_ACCEPT_BACKLOG = 4_096;
+
   private KernelCheck() {}
+
+  /** Returns a warning if the kernel's limit {@code somaxconn} is too low for a burst. */
+  public static Optional<String> findBacklogWarning(int somaxconn) {
+    return somaxconn >= MIN_ACCEPT_BACKLOG
+        ? Optional.empty()
+        : Optional.of(
+            ("net.core.somaxconn is %d, expected at least %d; the kernel drops the further"
+                    + " connections of a burst, and their tablets wait for a second or more")
+                .formatted(somaxconn, MIN_ACCEPT_BACKLOG));
+  }
 
   /** Throws an exception that names the missing call, unless the fence works on this kernel. */
   public static void checkSocketCalls() throws IOException {

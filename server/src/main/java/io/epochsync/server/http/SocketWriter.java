@@ -13,6 +13,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.WritableByteChannel;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -26,11 +27,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class SocketWriter extends ChannelOutboundHandlerAdapter {
   private static final long MAX_WINDOW_POLL_MILLIS = 256;
+  private static final int MAX_MERGED_BYTES = 4 << 10;
   private static final long NOT_BLOCKED = Long.MIN_VALUE;
 
   /** Netty has only the first, so that no buffer overtakes a tail that waits for the window. */
   private final Deque<PendingWrite> pendingWrites = new ArrayDeque<>(1);
 
+  private boolean isFirstWriteSubmitted;
   private @Nullable GuardedWrite currentGuard;
   private boolean hasTail;
   private int lowWatermarkBytes = WriteLimit.BULK_WATERMARK_BYTES;
@@ -66,9 +69,60 @@ final class SocketWriter extends ChannelOutboundHandlerAdapter {
 
   @Override
   public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
-    pendingWrites.add(new PendingWrite((ByteBuf) message, currentGuard, hasTail, promise));
-    if (pendingWrites.size() == 1) {
+    PendingWrite write = new PendingWrite((ByteBuf) message, currentGuard, hasTail, promise);
+    if (!isFirstWriteSubmitted && !pendingWrites.isEmpty() && canMerge(write)) {
+      write = mergeWrites(context, pendingWrites.removeLast(), write);
+    }
+    pendingWrites.add(write);
+  }
+
+  @Override
+  public void flush(ChannelHandlerContext context) {
+    if (!isFirstWriteSubmitted && !pendingWrites.isEmpty()) {
+      isFirstWriteSubmitted = true;
       submitFirstWrite(context, 1);
+    }
+    context.flush();
+  }
+
+  /** Netty fails the writes of a closed channel, which releases those that were not flushed. */
+  @Override
+  public void handlerRemoved(ChannelHandlerContext context) {
+    flush(context);
+  }
+
+  /** TLS splits its session tickets into buffers of the size of the first response. */
+  private boolean canMerge(PendingWrite next) {
+    PendingWrite last = pendingWrites.getLast();
+    return Objects.equals(last.guard, next.guard)
+        && last.hasTail == next.hasTail
+        && last.buffer.readableBytes() + next.buffer.readableBytes() <= MAX_MERGED_BYTES;
+  }
+
+  private static PendingWrite mergeWrites(
+      ChannelHandlerContext context, PendingWrite first, PendingWrite second) {
+    ByteBuf buffer =
+        context
+            .alloc()
+            .directBuffer(first.buffer.readableBytes() + second.buffer.readableBytes())
+            .writeBytes(first.buffer)
+            .writeBytes(second.buffer);
+    first.buffer.release();
+    second.buffer.release();
+    ChannelPromise promise = context.newPromise();
+    promise.addListener(
+        result -> {
+          completePromise(first.promise, result.cause());
+          completePromise(second.promise, result.cause());
+        });
+    return new PendingWrite(buffer, first.guard, first.hasTail, promise);
+  }
+
+  private static void completePromise(ChannelPromise promise, @Nullable Throwable failure) {
+    if (failure == null) {
+      promise.trySuccess();
+    } else {
+      promise.tryFailure(failure);
     }
   }
 
@@ -97,15 +151,11 @@ final class SocketWriter extends ChannelOutboundHandlerAdapter {
   private void completeFirstWrite(ChannelHandlerContext context, @Nullable Throwable failure) {
     PendingWrite write = pendingWrites.element();
     write.buffer.release();
-    if (failure == null) {
-      write.promise.trySuccess();
-    } else {
-      write.promise.tryFailure(failure);
-    }
+    completePromise(write.promise, failure);
     pendingWrites.remove();
+    isFirstWriteSubmitted = false;
     if (!pendingWrites.isEmpty()) {
-      submitFirstWrite(context, 1);
-      context.flush();
+      flush(context);
     }
   }
 

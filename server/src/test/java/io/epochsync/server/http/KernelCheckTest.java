@@ -1,5 +1,6 @@
 package io.epochsync.server.http;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -24,6 +25,13 @@ final class KernelCheckTest {
         .hasMessageContaining("no unsent bytes");
     assertThatThrownBy(() -> KernelCheck.checkReports(INITIAL, FULL, 0))
         .hasMessageContaining("SIOCOUTQ");
+  }
+
+  @Test
+  void onlyALowAcceptBacklogCausesAWarning() {
+    assertThat(KernelCheck.findBacklogWarning(4096)).isEmpty();
+    assertThat(KernelCheck.findBacklogWarning(128).orElseThrow())
+        .startsWith("net.core.somaxconn is 128, expected at least 4096");
   }
 
   private static SendQueue.Flight createFlight(int receiveWindowBytes, int unsentBytes) {

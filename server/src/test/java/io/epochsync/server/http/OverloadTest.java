@@ -54,6 +54,28 @@ class OverloadTest {
   }
 
   @Test
+  void acceptsABurstOfConnectionsInOnePoll() throws Exception {
+    List<RawConnection> burst = new ArrayList<>();
+    try (TestServer server = new TestServer(directory, Map.of("threads", Map.of("http", 1)));
+        RawConnection observer = server.connect("tablet");
+        RawConnection blocker = server.connect("tablet")) {
+      observer.requestEcho("");
+      var release = server.blockIoThread(blocker);
+      while (burst.size() < 100) {
+        burst.add(server.connect("tablet"));
+      }
+      observer.sendHead("GET /connections");
+      release.complete(true);
+
+      assertThat(observer.readReply().body()).isEqualTo("102");
+    } finally {
+      for (RawConnection connection : burst) {
+        connection.close();
+      }
+    }
+  }
+
+  @Test
   void releasesTheRequestOfAHandlerThatThrows() throws Exception {
     try (TestServer server = startServer("maxConnectionsPerDevice", 1);
         RawConnection client = server.connect("tablet")) {

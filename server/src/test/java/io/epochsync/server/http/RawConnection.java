@@ -13,6 +13,8 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.SocketException;
 import java.net.SocketTimeoutException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.stream.Collectors;
@@ -26,6 +28,8 @@ final class RawConnection implements AutoCloseable {
 
   private static final int IPPROTO_IP = 0;
   private static final int IP_MINTTL = 21;
+  private static final int TCP_INFO = 11;
+  private static final int DATA_SEGS_IN_OFFSET = 152;
 
   private final Socket tcpSocket = new Socket();
   private final Socket socket;
@@ -132,13 +136,23 @@ final class RawConnection implements AutoCloseable {
 
   /** Makes this socket drop or accept its incoming packets, by the TTL that it requires of them. */
   void setLinkCut(boolean isCut) throws IOException {
-    int descriptor =
+    findNativeSocket().setIntOpt(IPPROTO_IP, IP_MINTTL, isCut ? 255 : 0);
+  }
+
+  /** Returns the number of TCP segments with data that this socket has received. */
+  int countReceivedSegments() throws IOException {
+    ByteBuffer info = ByteBuffer.allocateDirect(DATA_SEGS_IN_OFFSET + Integer.BYTES);
+    findNativeSocket().getRawOpt(SendQueue.IPPROTO_TCP, TCP_INFO, info);
+    return info.order(ByteOrder.nativeOrder()).getInt(DATA_SEGS_IN_OFFSET);
+  }
+
+  private io.netty.channel.unix.Socket findNativeSocket() {
+    return new io.netty.channel.unix.Socket(
         Arrays.stream(requireNonNull(new File("/proc/self/fd").list()))
             .mapToInt(Integer::parseInt)
             .filter(this::hasDescriptor)
             .findAny()
-            .orElseThrow();
-    new io.netty.channel.unix.Socket(descriptor).setIntOpt(IPPROTO_IP, IP_MINTTL, isCut ? 255 : 0);
+            .orElseThrow());
   }
 
   private boolean hasDescriptor(int descriptor) {

@@ -1,5 +1,6 @@
 package io.epochsync.server.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -31,12 +32,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * An HTTP server on a real socket, with routes that tests control: {@code POST /echo} returns its
- * body, {@code GET /large} returns 4 MiB, {@code GET /failing} throws, and {@code GET /gated} hands
- * over its channel, as {@code POST /gated} does without a token.
+ * body, {@code GET /connections} their number, {@code GET /blocking} blocks its I/O thread, {@code
+ * GET /large} returns 4 MiB, {@code GET /failing} throws, and {@code GET /gated} hands over its
+ * channel, as {@code POST /gated} does without a token.
  */
 final class TestServer implements AutoCloseable {
   private final SimpleMeterRegistry registry = new SimpleMeterRegistry();
   private final BlockingQueue<ResponseChannel> channels = new LinkedBlockingQueue<>();
+  private final BlockingQueue<CompletableFuture<Boolean>> blockedThreads =
+      new LinkedBlockingQueue<>();
   private final ExecutorService workers = Executors.newSingleThreadExecutor();
   private final SharedSecret secret;
   private final SocketFactory sockets;
@@ -57,6 +61,23 @@ final class TestServer implements AutoCloseable {
             Route.create(
                 "POST /echo",
                 request -> completedFuture(Response.createJson(request::body)),
+                Permission.DEVICE),
+            Route.create(
+                "GET /connections",
+                _ -> {
+                  int count = (int) registry.get("epochsync.http.connections").gauge().value();
+                  return completedFuture(
+                      Response.createJson(() -> String.valueOf(count).getBytes(UTF_8)));
+                },
+                Permission.DEVICE),
+            Route.create(
+                "GET /blocking",
+                _ -> {
+                  CompletableFuture<Boolean> release = new CompletableFuture<>();
+                  blockedThreads.add(release);
+                  release.join();
+                  return completedFuture(Response.createJson(() -> new byte[0]));
+                },
                 Permission.DEVICE),
             Route.create(
                 "GET /large",
@@ -112,6 +133,12 @@ final class TestServer implements AutoCloseable {
     CompletableFuture<Boolean> release = new CompletableFuture<>();
     workers.execute(release::join);
     return release;
+  }
+
+  /** Occupies the I/O thread of {@code connection} until the returned future is completed. */
+  CompletableFuture<Boolean> blockIoThread(RawConnection connection) throws Exception {
+    connection.sendHead("GET /blocking");
+    return requireNonNull(blockedThreads.poll(Conditions.TIMEOUT.toSeconds(), TimeUnit.SECONDS));
   }
 
   double getResetCount(ResetCause cause) {

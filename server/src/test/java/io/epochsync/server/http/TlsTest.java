@@ -52,6 +52,18 @@ class TlsTest {
   }
 
   @Test
+  void sendsTheSessionTicketsAndTheFirstResponseInOneSegment() throws Exception {
+    try (RawConnection client = server.connect("tablet")) {
+      assertThat(openSession(client).getProtocol()).isEqualTo("TLSv1.3");
+      int handshakeSegmentCount = client.countReceivedSegments();
+
+      assertThat(client.requestEcho("text").body()).isEqualTo("text");
+
+      assertThat(client.countReceivedSegments() - handshakeSegmentCount).isOne();
+    }
+  }
+
+  @Test
   void servesTls12() throws Exception {
     try (RawConnection client = server.connect("tablet")) {
       ((SSLSocket) client.getSocket()).setEnabledProtocols(new String[] {"TLSv1.2"});
