@@ -23,10 +23,10 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
- * Writes the {@link ReleaseFixture} of release 0.3.0, whose jars must be on the class path:
+ * Writes the {@link ReleaseFixture} of release 0.4.0, whose jars must be on the class path:
  *
  * <pre>{@code
- * java -cp "RELEASE/lib/*:cli/target/test-classes" io.epochsync.cli.upgrade.FixtureGenerator 0.3.0.zip
+ * java -cp "RELEASE/lib/*:cli/target/test-classes" io.epochsync.cli.upgrade.FixtureGenerator 0.4.0.zip
  * }</pre>
  *
  * <p>A node writes checkpoints when it stops cleanly. Node 0 has none, node 1 has them from before

@@ -44,7 +44,7 @@ final class ReleasedDataIT {
   @TempDir private Path directory;
 
   @ParameterizedTest
-  @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0"})
+  @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0"})
   void everythingThatAReleaseAcknowledgedIsOnEveryReplica(String release) throws Exception {
     ReleaseFixture fixture = ReleaseFixture.extractArchive(release, directory);
     LocalClusterOptions options = ReleaseFixture.createOptions(directory, "");
@@ -62,7 +62,7 @@ final class ReleasedDataIT {
       assertResponsesOnEveryNode(cluster, reads);
       assertReassignmentsFinish(cluster, fixture.movingPatients());
       assertStaleWritesAreHeld(cluster);
-      if (!release.equals("0.3.0")) {
+      if (Set.of("0.1.0", "0.2.0").contains(release)) {
         assertOldCursorNeedsNoTokenUntilADeviceIsRevoked(cluster, reads);
       }
       charts = writeToEveryPatient(cluster);
@@ -81,9 +81,10 @@ final class ReleasedDataIT {
     }
   }
 
-  @Test
-  void backupOfAReleaseIsRestored() throws Exception {
-    ReleaseFixture fixture = ReleaseFixture.extractArchive("0.3.0", directory);
+  @ParameterizedTest
+  @ValueSource(strings = {"0.3.0", "0.4.0"})
+  void backupOfAReleaseIsRestored(String release) throws Exception {
+    ReleaseFixture fixture = ReleaseFixture.extractArchive(release, directory);
     String archive = " " + BACKUP_DIRECTORY + " --key-file " + BACKUP_KEY_FILE;
     try (Shell shell = new Shell(directory, Map.of())) {
       String dataId =
@@ -111,9 +112,10 @@ final class ReleasedDataIT {
     }
   }
 
-  @Test
-  void exportOfAReleaseContinuesAtItsCheckpoint() throws Exception {
-    ReleaseFixture.extractArchive("0.3.0", directory);
+  @ParameterizedTest
+  @ValueSource(strings = {"0.3.0", "0.4.0"})
+  void exportOfAReleaseContinuesAtItsCheckpoint(String release) throws Exception {
+    ReleaseFixture.extractArchive(release, directory);
     try (Shell shell = new Shell(directory, Map.of());
         LocalCluster cluster = LocalCluster.start(ReleaseFixture.createOptions(directory, ""))) {
       shell.runScript(
