@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.epochsync</groupId>
     <artifactId>epochsync-parent</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>epochsync-client</artifactId>
   <description>The Java client.</description>

@@ -21,7 +21,7 @@ import type { SyncContext } from './sync-context.js';
 import type { TeamRoute } from './topology.js';
 
 /** The value of the header `Epochsync-Client`. Its version is that of package.json. */
-const CLIENT_NAME = 'typescript/0.4.0';
+const CLIENT_NAME = 'typescript/0.5.0';
 const HISTORY_HEADER = 'Epochsync-History';
 const JSON_MEDIA_TYPE = 'application/json';
 /** Counted in pages of the requested size. */

@@ -28,7 +28,7 @@ public record NodeRuntime(
     LevelRange supportedLevels,
     IntSupplier cpuPressurePermille) {
 
-  public static final String RELEASE_VERSION = "0.4.0";
+  public static final String RELEASE_VERSION = "0.5.0";
 
   /** The feature levels at which this release runs. It also replays the entries of lower ones. */
   public static final LevelRange RELEASE_LEVELS =

@@ -1,7 +1,7 @@
 openapi: 3.1.0
 info:
   title: epochsync
-  version: 0.4.0
+  version: 0.5.0
   description: >-
     Sync for offline devices whose access changes. docs/api.md explains the behavior. Each `security`
     entry of an operation is an alternative. `device` stands for a token with a `device` claim, and the

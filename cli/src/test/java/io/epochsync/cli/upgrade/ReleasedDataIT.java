@@ -77,7 +77,7 @@ final class ReleasedDataIT {
       Conditions.waitUntil(
           "no replica waits or has diverged",
           () -> admin.readJson("status").get("isSettled").asBoolean());
-      assertThat(admin.runSuccessfully("status")).contains("feature level: 4");
+      assertThat(admin.runSuccessfully("status")).contains("feature level: 5");
     }
   }
 

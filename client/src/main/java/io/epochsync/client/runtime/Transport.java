@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /** Sends HTTP requests for a client. It applies no timeout and no retry; the client does. */
 public interface Transport extends AutoCloseable {
   /** The value to send in the header {@code Epochsync-Client} of each request. */
-  String CLIENT_VERSION = "java/0.4.0";
+  String CLIENT_VERSION = "java/0.5.0";
 
   /**
    * A GET if {@code body} is null, otherwise a POST of the type {@link #getContentType}.

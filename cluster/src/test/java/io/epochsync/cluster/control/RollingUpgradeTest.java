@@ -1,12 +1,13 @@
 package io.epochsync.cluster.control;
 
+import static io.epochsync.core.model.FeatureLevel.LATEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochsync.cluster.api.AdminCall;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
-/** Nodes that support only level 1 are replaced, one at a time, with nodes that also support 4. */
+/** Nodes that support only level 1 are replaced, one at a time, with nodes that support all. */
 class RollingUpgradeTest {
   private final SinglePartition partition = new SinglePartition(1);
   private final TestCluster cluster = partition.cluster;
@@ -14,36 +15,36 @@ class RollingUpgradeTest {
   @Test
   void entriesKeepTheOldLevelUntilEveryNodeSupportsTheNewOneAndItIsCommitted() {
     for (TestNode node : cluster.getNodes()) {
-      assertRefused(4, "node " + node.getId() + " supports feature level 1");
-      restartWithLevels(node, 4);
+      assertRefused(LATEST, "node " + node.getId() + " supports feature level 1");
+      restartWithLevels(node, LATEST);
       assertWriteLevel(1);
       assertThat(cluster.getStatus().nodes())
           .allSatisfy(
               entry ->
                   assertThat(entry.maxFeatureLevel())
-                      .isEqualTo(entry.id() <= node.getId() ? 4 : 1));
+                      .isEqualTo(entry.id() <= node.getId() ? LATEST : 1));
     }
 
-    cluster.awaitResult(cluster.getService().commitFeatureLevel(AdminCall.of("admin"), 4));
-    assertWriteLevel(4);
+    cluster.awaitResult(cluster.getService().commitFeatureLevel(AdminCall.of("admin"), LATEST));
+    assertWriteLevel(LATEST);
     assertRefused(1, "cannot be lowered");
 
     cluster.getNodes().forEach(TestNode::killProcess);
     cluster.getNodes().forEach(partition::startNode);
-    assertWriteLevel(4);
+    assertWriteLevel(LATEST);
   }
 
   @Test
   void nodeCanReturnToItsOldReleaseOnlyBeforeTheCommit() {
     TestNode node = cluster.getNode(2);
-    cluster.getNodes().forEach(upgraded -> restartWithLevels(upgraded, 4));
+    cluster.getNodes().forEach(upgraded -> restartWithLevels(upgraded, LATEST));
     restartWithLevels(node, 1);
     assertWriteLevel(1);
     TestNode.DiskCopy oldDisk = node.copyDisk();
 
-    restartWithLevels(node, 4);
-    cluster.awaitResult(cluster.getService().commitFeatureLevel(AdminCall.of("admin"), 4));
-    assertWriteLevel(4);
+    restartWithLevels(node, LATEST);
+    cluster.awaitResult(cluster.getService().commitFeatureLevel(AdminCall.of("admin"), LATEST));
+    assertWriteLevel(LATEST);
     cluster.stopNode(node);
     assertOldReleaseHalts(node);
     node.restoreDisk(oldDisk);
@@ -54,18 +55,18 @@ class RollingUpgradeTest {
 
   @Test
   void stoppedNodePreventsTheCommit() {
-    cluster.getNodes().forEach(node -> restartWithLevels(node, 4));
+    cluster.getNodes().forEach(node -> restartWithLevels(node, LATEST));
     cluster.stopNode(cluster.getNode(2));
     cluster.runFor(5_000);
 
-    assertRefused(4, "node 2 is not up");
+    assertRefused(LATEST, "node 2 is not up");
   }
 
   @Test
   void firstEntryWithADigestExposesAnEarlierDivergence() {
-    cluster.getNodes().forEach(node -> restartWithLevels(node, 4));
+    cluster.getNodes().forEach(node -> restartWithLevels(node, LATEST));
     partition.corruptFeed(cluster.getNode(2));
-    cluster.awaitResult(cluster.getService().commitFeatureLevel(AdminCall.of("admin"), 4));
+    cluster.awaitResult(cluster.getService().commitFeatureLevel(AdminCall.of("admin"), LATEST));
     cluster.runFor(3_000);
     cluster.getNodes().forEach(TestNode::killProcess);
     cluster.getNodes().forEach(partition::startNode);
@@ -103,7 +104,8 @@ class RollingUpgradeTest {
     node.getMachine().setHaltHandler(halt::complete);
     node.setSupportedLevels(1, 1);
     node.startProcess(false);
-    assertThat(cluster.awaitResult(halt)).hasMessageContaining("has committed feature level 4");
+    assertThat(cluster.awaitResult(halt))
+        .hasMessageContaining("has committed feature level " + LATEST);
     node.killProcess();
   }
 }

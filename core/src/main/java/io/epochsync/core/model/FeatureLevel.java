@@ -20,8 +20,11 @@ public final class FeatureLevel {
   /** The rules of release 0.4.0: an administrator's call commits its effect with its result. */
   public static final int ATOMIC_CALLS = 4;
 
+  /** The first level from which an upgrade needs no stop of the cluster. */
+  public static final int ROLLING_UPGRADES = 5;
+
   /** The highest level that this release can apply, and the only one that it writes. */
-  public static final int LATEST = ATOMIC_CALLS;
+  public static final int LATEST = ROLLING_UPGRADES;
 
   private FeatureLevel() {}
 

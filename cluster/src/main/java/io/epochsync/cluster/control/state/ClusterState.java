@@ -95,7 +95,7 @@ public final class ClusterState {
   }
 
   /** A cluster that release 0.1.0 created has no record, and all its nodes upgrade at once. */
-  private int featureLevel = FeatureLevel.ATOMIC_CALLS;
+  private int featureLevel = FeatureLevel.ROLLING_UPGRADES;
 
   /** Returns the version of the latest record, or 0 if the state is empty. */
   public long getVersion() {
@@ -254,11 +254,11 @@ public final class ClusterState {
       case OriginRecord newOrigin -> origin = newOrigin;
       case RecentCalls calls -> recentCalls = calls;
       case CursorKeyRing ring -> cursorKeys = ring;
-      // Releases 0.2.0 and 0.3.0 recorded these levels, and all their nodes upgrade at once too.
+      // Releases 0.2.0 to 0.4.0 recorded these levels, and all their nodes upgrade at once too.
       case FeatureLevelRecord(int level) ->
           featureLevel =
-              level == FeatureLevel.CHECKED_WRITES || level == FeatureLevel.DEPENDENT_WRITES
-                  ? FeatureLevel.ATOMIC_CALLS
+              level >= FeatureLevel.CHECKED_WRITES && level <= FeatureLevel.ATOMIC_CALLS
+                  ? FeatureLevel.ROLLING_UPGRADES
                   : level;
       case NodeRecord node -> {
         nodes.put(node.getId(), node);
