@@ -54,10 +54,10 @@ final class CoreReservation {
   static BitSet selectCores(String threadName, BitSet allowedCores, int nodeId) {
     int reservedCore = allowedCores.stream().toArray()[nodeId % allowedCores.cardinality()];
     BitSet cores = (BitSet) allowedCores.clone();
-    if (CpuPressureSampler.isStateThread(threadName)) {
+    if (ThreadPool.of(threadName) == ThreadPool.STATE) {
       cores.clear();
       cores.set(reservedCore);
-    } else if (CpuPressureSampler.isHttpThread(threadName)) {
+    } else if (ThreadPool.of(threadName) == ThreadPool.HTTP) {
       cores.clear(reservedCore);
     }
     return cores;

@@ -1,10 +1,9 @@
 package io.epochsync.server;
 
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntSupplier;
@@ -22,29 +21,18 @@ final class CpuPressureSampler {
   private static final Logger LOGGER = LoggerFactory.getLogger(CpuPressureSampler.class);
   private static final int SAMPLES_PER_THREAD_LISTING = 20;
 
-  /** The columns of /proc/stat from user time to the time that the hypervisor took. */
-  private static final int STEAL_COLUMN = 8;
-
   private record Sample(long timeNanos, long runnableNanos, long totalTicks, long stolenTicks) {}
 
-  private final Path procDirectory;
+  private final SchedulerStatistics statistics;
   private final IntSupplier coreCount;
-  private List<Path> statisticsFiles = List.of();
+  private List<String> threadIds = List.of();
   private @Nullable Sample previous;
   private long sampleCount;
   private volatile int pressurePermille;
 
   CpuPressureSampler(Path procDirectory, IntSupplier coreCount) {
-    this.procDirectory = procDirectory;
+    statistics = new SchedulerStatistics(procDirectory);
     this.coreCount = coreCount;
-  }
-
-  static boolean isStateThread(String threadName) {
-    return threadName.startsWith("state-");
-  }
-
-  static boolean isHttpThread(String threadName) {
-    return threadName.startsWith("http-") && !threadName.startsWith("http-worker");
   }
 
   int getPressurePermille() {
@@ -59,12 +47,12 @@ final class CpuPressureSampler {
       }
       previous = last;
       if (sampleCount++ % SAMPLES_PER_THREAD_LISTING == 0) {
-        statisticsFiles = listStatisticsFiles();
+        threadIds = listRequestThreads();
         previous = readSample(nowNanos);
       }
     } catch (IOException error) {
-      LOGGER.debug("cannot read the scheduler statistics in {}", procDirectory, error);
-      statisticsFiles = List.of();
+      LOGGER.debug("cannot read the scheduler statistics in {}", statistics.procDirectory(), error);
+      threadIds = List.of();
       previous = null;
       sampleCount = 0;
     }
@@ -80,32 +68,24 @@ final class CpuPressureSampler {
 
   private Sample readSample(long nowNanos) throws IOException {
     long runnableNanos = 0;
-    for (Path file : statisticsFiles) {
-      String[] columns = readColumns(file);
-      runnableNanos += Long.parseLong(columns[0]) + Long.parseLong(columns[1]);
+    for (String threadId : threadIds) {
+      SchedulerStatistics.ThreadTimes times = statistics.readTimes(threadId);
+      runnableNanos += times.runNanos() + times.waitNanos();
     }
-    String[] machine = readColumns(procDirectory.resolve("stat"));
-    long totalTicks = 0;
-    for (int column = 1; column <= STEAL_COLUMN; column++) {
-      totalTicks += Long.parseLong(machine[column]);
-    }
-    return new Sample(nowNanos, runnableNanos, totalTicks, Long.parseLong(machine[STEAL_COLUMN]));
+    long[] ticks =
+        Objects.requireNonNull(statistics.readCoreTicks().get(SchedulerStatistics.MACHINE));
+    // The last mode is the time that the hypervisor took.
+    return new Sample(nowNanos, runnableNanos, Arrays.stream(ticks).sum(), ticks[ticks.length - 1]);
   }
 
-  private List<Path> listStatisticsFiles() throws IOException {
-    Path threadDirectory = procDirectory.resolve("self/task");
-    List<Path> files = new ArrayList<>();
-    for (String thread :
-        Objects.requireNonNullElse(threadDirectory.toFile().list(), new String[0])) {
-      String name = readColumns(threadDirectory.resolve(thread, "comm"))[0];
-      if (isStateThread(name) || isHttpThread(name)) {
-        files.add(threadDirectory.resolve(thread, "schedstat"));
+  private List<String> listRequestThreads() throws IOException {
+    List<String> requestThreads = new ArrayList<>();
+    for (String threadId : statistics.listThreadIds()) {
+      ThreadPool pool = statistics.readPool(threadId);
+      if (pool == ThreadPool.STATE || pool == ThreadPool.HTTP) {
+        requestThreads.add(threadId);
       }
     }
-    return files;
-  }
-
-  private static String[] readColumns(Path file) throws IOException {
-    return Files.readString(file, StandardCharsets.ISO_8859_1).split("\\s+", STEAL_COLUMN + 2);
+    return requestThreads;
   }
 }

@@ -39,6 +39,7 @@ final class NodeMetrics {
     new JvmMemoryMetrics().bindTo(registry);
     new FileDescriptorMetrics().bindTo(registry);
     new UptimeMetrics().bindTo(registry);
+    new SchedulerMetrics(SchedulerStatistics.CURRENT, System::nanoTime).bindTo(registry);
     FunctionCounter.builder(
             "process.cpu.seconds",
             ProcessHandle.current(),

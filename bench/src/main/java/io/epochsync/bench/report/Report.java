@@ -36,9 +36,10 @@ public final class Report {
   private final ObjectMapper mapper = new ObjectMapper();
   private final ObjectNode root = mapper.createObjectNode();
   private final Tally tally;
+  private final String profileTables;
 
   /** The resources that were used from time 0 to the last catch-up, and to the end of the load. */
-  public record Usage(UsageSample storm, UsageSample run) {}
+  public record Usage(UsageSample storm, UsageSample run, List<ServerTimeline> servers) {}
 
   public Report(
       Workload workload,
@@ -63,6 +64,7 @@ public final class Report {
     }
     addCounts();
     addUsage(usage);
+    profileTables = usage.servers.isEmpty() ? "" : addProfile(workload, usage);
     ObjectNode phases = root.putObject("phaseSeconds");
     phaseSeconds.forEach((phase, seconds) -> phases.put(phase, roundFigure(seconds)));
   }
@@ -84,8 +86,10 @@ public final class Report {
                     """
         <workload> at scale <scale>: <violations> violations in <checked/changes> changes, <checked/states> states and <checked/pages> pages
         catch-up (s)       p50 <catchUpSeconds/all/p50>, p99 <catchUpP99Seconds>, max <catchUpSeconds/all/max> for <catchUpSeconds/all/count> tablets
+        p50 by step (s)    connect and list <catchUpStepSeconds/list/p50>, push <catchUpStepSeconds/push/p50>, pull <catchUpStepSeconds/pull/p50>
         p99 by step (s)    connect and list <catchUpStepSeconds/list/p99>, push <catchUpStepSeconds/push/p99>, pull <catchUpStepSeconds/pull/p99>
-        p99 in storm (ms)  live write <liveWriteP99Millis>, reassign <reassignP99Millis>, revoke <revokeP99Millis>, purge <purgeP99Millis>
+        p50 in storm (ms)  live write <stormLatencyMillis/live_write/p50>, poll <stormLatencyMillis/live_poll/p50>, reassign <stormLatencyMillis/reassign/p50>, revoke <stormLatencyMillis/revoke_membership/p50>, purge <stormLatencyMillis/purge/p50>
+        p99 in storm (ms)  live write <liveWriteP99Millis>, poll <stormLatencyMillis/live_poll/p99>, reassign <reassignP99Millis>, revoke <revokeP99Millis>, purge <purgeP99Millis>
         to followers (ms)  change p99 <changePropagationP99Millis>, removal p99 <removalPropagationP99Millis>
         storm              <stormSeconds> s, <deliveredChanges> changes, <wireBytes> bytes, <queuedWrites> queued writes at <queuedWritesPerSecond>/s
         servers            <serverCpuSeconds> CPU s, <deliveredChangesPerServerCpuSecond> changes per CPU s
@@ -96,6 +100,7 @@ public final class Report {
                         + (root.has("erasure") ? ERASURE_SUMMARY : ""))
                 .replaceAll(
                     match -> Matcher.quoteReplacement(formatValue(root.at("/" + match.group(1))))));
+    text.append(profileTables);
     root.path("warnings")
         .forEach(warning -> text.append("warning: ").append(warning.asText()).append('\n'));
     tally
@@ -275,6 +280,20 @@ public final class Report {
     addDistribution(generator, "liveLoopLagMillis", Metrics.LIVE_LOOP_LAG, MILLISECOND);
   }
 
+  /** Returns the profile's tables. Without storm tablets, the whole storm stands for the p99. */
+  private String addProfile(Workload workload, Usage usage) {
+    double stormSeconds = usage.storm.seconds();
+    StormProfile profile =
+        StormProfile.create(
+            usage.servers,
+            workload.warmupSeconds(),
+            root.path("catchUpP99Seconds").asDouble(stormSeconds),
+            stormSeconds);
+    root.put("serverCpuSecondsUntilP99", profile.getCpuSecondsUntilP99())
+        .set("profile", mapper.valueToTree(profile));
+    return profile.formatTables();
+  }
+
   private void addDistribution(ObjectNode parent, String key, String histogram, double unitMicros) {
     parent
         .putObject(key)
@@ -295,7 +314,7 @@ public final class Report {
     return divisor > 0 ? Math.round(count / divisor) : null;
   }
 
-  private static double roundFigure(double value) {
+  static double roundFigure(double value) {
     return Math.round(value * 1000) / 1e3;
   }
 }

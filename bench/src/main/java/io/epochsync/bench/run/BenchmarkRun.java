@@ -241,9 +241,14 @@ public final class BenchmarkRun {
     FaultSchedule faults = new FaultSchedule(cluster, clock, progress);
     Report.Usage measuredUsage;
     long loadEndMicros;
-    try {
+    try (ServerSampler sampler =
+        new ServerSampler(
+            mesh.getShard().index() == 0 ? cluster.getUrls() : List.of(),
+            cluster.getAuthorityFile(),
+            clock,
+            stormStartMicros)) {
       workload.faults().forEach(fault -> faults.scheduleFault(fault, stormStartMicros));
-      measuredUsage = measureLoad(load, stormStartMicros);
+      measuredUsage = measureLoad(load, stormStartMicros, sampler);
       loadEndMicros = clock.getMicros();
     } finally {
       load.stopLoad();
@@ -268,7 +273,7 @@ public final class BenchmarkRun {
         progress.getPhaseSeconds());
   }
 
-  private Report.Usage measureLoad(MeasuredLoad load, long stormStartMicros)
+  private Report.Usage measureLoad(MeasuredLoad load, long stormStartMicros, ServerSampler sampler)
       throws InterruptedException {
     Supplier<String> liveStatus =
         () ->
@@ -313,7 +318,7 @@ public final class BenchmarkRun {
       load.awaitErasure(mesh);
     }
     clock.sleepUntil(stormStartMicros + RunClock.toMicros(workload.durationSeconds()));
-    return new Report.Usage(storm, takeSample().subtract(start));
+    return new Report.Usage(storm, takeSample().subtract(start), sampler.getTimelines());
   }
 
   /** Sends each team's evidence to the process that checks it, and then merges all tallies. */

@@ -1,17 +1,11 @@
 package io.epochsync.bench.run;
 
-import io.epochsync.bench.net.ConnectionPool;
-import io.epochsync.bench.net.Connector;
-import io.epochsync.bench.net.Link;
-import io.epochsync.bench.net.Request;
-import io.epochsync.bench.net.Response;
-import io.epochsync.bench.net.RunClock;
+import io.epochsync.bench.report.MetricsSample;
 import io.epochsync.bench.report.NodeUsage;
 import io.epochsync.bench.workload.Workload;
 import io.epochsync.client.wire.Problem;
 import java.io.IOException;
 import java.net.URI;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -21,8 +15,7 @@ import org.jspecify.annotations.Nullable;
 public final class RemoteCluster implements TargetCluster, AutoCloseable {
   private final List<String> urls;
   private final @Nullable Path authorityFile;
-  private final Connector connector;
-  private final ConnectionPool pool;
+  private final MetricsClient client;
 
   /** Connects to {@code urls}, and fails unless every node answers. */
   public RemoteCluster(List<String> urls, @Nullable Path authorityFile) throws IOException {
@@ -33,10 +26,9 @@ public final class RemoteCluster implements TargetCluster, AutoCloseable {
     }
     this.urls = List.copyOf(urls);
     this.authorityFile = authorityFile;
-    connector = new Connector("bench-metrics", 1, authorityFile, new RunClock());
-    pool = new ConnectionPool(connector, Link.createUnconstrained(), 1);
+    client = new MetricsClient(authorityFile);
     for (String url : urls) {
-      Problem problem = pool.exchange(url, Request.createGet("/health/live", "")).problem();
+      Problem problem = client.fetchPath(url, "/health/live").problem();
       if (problem != null) {
         close();
         throw new IOException("cannot reach " + url + ": " + problem);
@@ -61,15 +53,14 @@ public final class RemoteCluster implements TargetCluster, AutoCloseable {
 
   @Override
   public @Nullable NodeUsage readUsage(int node) {
-    Response response = pool.exchange(urls.get(node), Request.createGet("/metrics", ""));
-    if (response.problem() != null) {
+    MetricsSample metrics = client.fetchMetrics(urls.get(node));
+    if (metrics == null) {
       return null;
     }
-    String metrics = new String(response.body(), StandardCharsets.UTF_8);
     return new NodeUsage(
-        findMetric(metrics, "process_cpu_seconds_total"),
-        (long) findMetric(metrics, "process_resident_memory_bytes"),
-        (long) findMetric(metrics, "epochsync_data_directory_bytes"));
+        metrics.sumSeries("process_cpu_seconds_total"),
+        (long) metrics.sumSeries("process_resident_memory_bytes"),
+        (long) metrics.sumSeries("epochsync_data_directory_bytes"));
   }
 
   @Override
@@ -89,14 +80,6 @@ public final class RemoteCluster implements TargetCluster, AutoCloseable {
 
   @Override
   public void close() {
-    connector.close();
-  }
-
-  private static double findMetric(String metrics, String name) {
-    return metrics
-        .lines()
-        .filter(line -> line.startsWith(name + " ") || line.startsWith(name + "{"))
-        .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' ') + 1)))
-        .sum();
+    client.close();
   }
 }

@@ -227,6 +227,11 @@ final class GatedChannel implements ResponseChannel {
         isComplete
             && !(transmission.getResponse() instanceof GatedResponse.Frames page && !page.isLast());
     String mediaType = json == null ? Frame.MEDIA_TYPE : Response.JSON;
+    server
+        .metrics()
+        .countGatedBytes(
+            ResponseWriter.countBytes(buffers),
+            transmission.getResponse() instanceof GatedResponse.Frames frames && frames.isResync());
     addFraming(
         buffers,
         transmission.getResponse() instanceof GatedResponse.Document document
@@ -247,7 +252,6 @@ final class GatedChannel implements ResponseChannel {
 
   private void addFraming(Deque<OutputPart> buffers, String contentType) {
     long byteCount = ResponseWriter.countBytes(buffers);
-    server.metrics().countGatedBytes(byteCount);
     buffers.addFirst(
         OutputPart.of((Long.toHexString(byteCount) + "\r\n").getBytes(StandardCharsets.US_ASCII)));
     buffers.add(OutputPart.of(CHUNK_END));

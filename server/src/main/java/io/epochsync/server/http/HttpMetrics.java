@@ -33,6 +33,7 @@ final class HttpMetrics {
   private final Map<ResetCause, Counter> resets = new EnumMap<>(ResetCause.class);
   private final Map<Event.ResyncReason, Counter> resyncs = new EnumMap<>(Event.ResyncReason.class);
   private final Counter gatedBytes;
+  private final Counter resyncBytes;
   private final Counter partialPages;
   private final Counter finalPages;
 
@@ -60,6 +61,7 @@ final class HttpMetrics {
       resyncs.put(reason, registry.counter("epochsync.resyncs", "reason", reason.getWireName()));
     }
     gatedBytes = registry.counter("epochsync.pull.bytes");
+    resyncBytes = registry.counter("epochsync.resync.bytes");
     partialPages = registry.counter("epochsync.pages", "has_more", "true");
     finalPages = registry.counter("epochsync.pages", "has_more", "false");
   }
@@ -85,8 +87,9 @@ final class HttpMetrics {
     requireNonNull(resets.get(cause)).increment();
   }
 
-  void countGatedBytes(long byteCount) {
+  void countGatedBytes(long byteCount, boolean isResync) {
     gatedBytes.increment(byteCount);
+    resyncBytes.increment(isResync ? byteCount : 0);
   }
 
   void countPage(List<PageFrame> frames) {
