@@ -6,9 +6,13 @@ import org.jspecify.annotations.Nullable;
 public sealed interface Event {
   /** Why a team, a patient or a record is removed. */
   enum RemoveReason implements WireName {
+    @Tag(0)
     MEMBERSHIP_REVOKED,
+    @Tag(1)
     DEVICE_REVOKED,
+    @Tag(2)
     ACCESS_REVOKED,
+    @Tag(3)
     PURGED
   }
 
@@ -21,11 +25,17 @@ public sealed interface Event {
 
   /** Which stamp of the cursor did not match. */
   enum ResyncReason implements WireName {
+    @Tag(0)
     INITIAL_SYNC(ResyncScope.TEAM),
+    @Tag(1)
     CURSOR_INVALID(ResyncScope.TEAM),
+    @Tag(2)
     HISTORY_CHANGED(ResyncScope.TEAM),
+    @Tag(3)
     MEMBERSHIP_CHANGED(ResyncScope.TEAM),
+    @Tag(4)
     TOMBSTONE_HORIZON_PASSED(ResyncScope.CHANGED_PATIENTS),
+    @Tag(5)
     ACCESS_GAINED(ResyncScope.PATIENT);
 
     private final ResyncScope scope;

@@ -23,12 +23,16 @@ public record Frame(Type type, long fromOffset, byte[] payload) {
   /** The order of the constants is part of the binary format. */
   public enum Type {
     /** Removals and resyncs. */
+    @Tag(0)
     NOTICES,
     /** One {@link Event.State}. */
+    @Tag(1)
     STATE,
     /** One {@link ChangeBlock}. */
+    @Tag(2)
     CHANGES,
     /** The page's cursor and {@code hasMore}. */
+    @Tag(3)
     PAGE_END
   }
 

@@ -22,34 +22,59 @@ public record MutationResult(
     List<String> purgedRecords) {
   /** The order of the constants is part of the binary formats. */
   public enum Status implements WireName {
+    @Tag(0)
     APPLIED,
+    @Tag(1)
     HELD,
+    @Tag(2)
     REJECTED,
+    @Tag(3)
     RETRY
   }
 
   /** Why a mutation was not applied. The order of the constants is part of the binary formats. */
   public enum Reason implements WireName {
+    @Tag(0)
     ACCESS_REVOKED(Status.HELD),
+    @Tag(1)
     DEVICE_REVOKED(Status.HELD),
+    @Tag(2)
     RECORD_DELETED(Status.HELD),
+    @Tag(3)
     RECORD_NOT_FOUND(Status.HELD),
+    @Tag(4)
     KEY_EXPIRED(Status.HELD),
+    @Tag(5)
     CONFLICT(Status.HELD),
+    @Tag(6)
     FORBIDDEN(Status.REJECTED),
+    @Tag(7)
     PURGED(Status.REJECTED),
+    @Tag(8)
     KEY_REUSED(Status.REJECTED),
+    @Tag(9)
     INVALID(Status.REJECTED),
+    @Tag(10)
     TOO_LARGE(Status.REJECTED),
+    @Tag(11)
     DISCARDED(Status.REJECTED),
+    @Tag(12)
     UNAVAILABLE(Status.RETRY),
+    @Tag(13)
     RECORD_PURGED(Status.HELD),
+    @Tag(14)
     CREATED_PATIENT_QUOTA(Status.RETRY),
+    @Tag(15)
     HELD_WRITE_QUOTA(Status.RETRY),
+    @Tag(16)
     DEPENDS_ON_HELD(Status.HELD),
+    @Tag(17)
     BASE_LOST(Status.HELD),
+    @Tag(18)
     DEPENDENCY_LOST(Status.RETRY),
+    @Tag(19)
     WRITE_PURGED(Status.REJECTED),
+    @Tag(20)
     UNCONFIRMED_REPLAY(Status.HELD);
 
     private final Status status;

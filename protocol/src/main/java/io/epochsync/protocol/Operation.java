@@ -10,8 +10,11 @@ import java.util.List;
 public record Operation(Kind kind, String record, List<Field> set, List<String> unset) {
   /** The order of the constants is part of the binary format. */
   public enum Kind implements WireName {
+    @Tag(0)
     CREATE,
+    @Tag(1)
     UPDATE,
+    @Tag(2)
     DELETE
   }
 

@@ -4,6 +4,7 @@ import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.core.model.Hashes;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ErrorCode;
+import io.epochsync.protocol.Tag;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -36,9 +37,13 @@ public record AdminCall(
   /** The share of a partition's idempotency keys up to which a call may add one. */
   public enum KeyShare {
     /** A batch has thousands of parts, which must leave space for single calls. */
+    @Tag(0)
     PART(4),
+    @Tag(1)
     CALL(6),
+    @Tag(2)
     REMOVAL_PART(7),
+    @Tag(3)
     REMOVAL(8);
 
     private final int eighths;

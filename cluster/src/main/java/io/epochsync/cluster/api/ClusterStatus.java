@@ -1,5 +1,6 @@
 package io.epochsync.cluster.api;
 
+import io.epochsync.protocol.Tag;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -35,28 +36,39 @@ public record ClusterStatus(
   /** Whether a node takes replicas. */
   public enum NodeMode {
     /** It takes its share of replicas. */
+    @Tag(0)
     ACTIVE,
     /** It holds no replicas until it replaces another node. */
+    @Tag(1)
     SPARE,
     /** Its replicas move to other nodes, and it takes no new ones. */
+    @Tag(2)
     DRAINING,
     /** As {@link #DRAINING}, and it leaves the cluster with its last replica. */
+    @Tag(3)
     REMOVING,
     /** It has left the cluster, and cannot join again until it is added. */
+    @Tag(4)
     REMOVED
   }
 
   /** What the controller concludes from a node's heartbeats. */
   public enum NodeHealth {
+    @Tag(0)
     UP,
     /** It hands over its leaders because it is about to stop. */
+    @Tag(1)
     STOPPING,
     /** Its heartbeats have stopped. */
+    @Tag(2)
     DOWN,
     /** It has been down for longer than the replacement timeout. */
+    @Tag(3)
     DEAD,
+    @Tag(4)
     UNKNOWN,
     /** An operator has declared that it never returns. Only the status has this value. */
+    @Tag(5)
     LOST
   }
 

@@ -1,5 +1,7 @@
 package io.epochsync.cluster.data;
 
+import io.epochsync.protocol.Tag;
+
 /**
  * A resource that a node lacks.
  *
@@ -8,10 +10,13 @@ package io.epochsync.cluster.data;
 public record Shortage(Kind kind, String description) {
   /** The order of the constants is part of the peer protocol. */
   public enum Kind {
+    @Tag(0)
     MEMORY,
+    @Tag(1)
     DISK,
 
     /** Half of the disk space that is kept for removals is used too. */
+    @Tag(2)
     DISK_RESERVE
   }
 }

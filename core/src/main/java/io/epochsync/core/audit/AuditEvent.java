@@ -6,6 +6,7 @@ import io.epochsync.core.directory.Target;
 import io.epochsync.core.model.Author;
 import io.epochsync.core.model.TeamRef;
 import io.epochsync.core.patient.HeldWrite;
+import io.epochsync.protocol.Tag;
 import io.epochsync.protocol.WireName;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -23,24 +24,43 @@ public record AuditEvent(
     @Nullable String purge) {
   /** The order of the constants is part of the storage format. */
   public enum Action implements WireName {
+    @Tag(0)
     PATIENT_CREATED,
+    @Tag(1)
     PATIENT_ASSIGNED,
+    @Tag(2)
     PATIENT_PURGED,
+    @Tag(3)
     RECORDS_PURGED,
+    @Tag(4)
     MEMBERSHIP_GRANTED,
+    @Tag(5)
     MEMBERSHIP_REVOKED,
+    @Tag(6)
     DEVICE_REVOKED,
+    @Tag(7)
     HELD_WRITE_RELEASED,
+    @Tag(8)
     HELD_WRITE_DISCARDED,
+    @Tag(9)
     ADMISSION_REQUESTED,
+    @Tag(10)
     DISCARDED_WRITE_PURGED,
+    @Tag(11)
     LATE_NOTES_ENABLED,
+    @Tag(12)
     LATE_NOTES_DISABLED,
+    @Tag(13)
     LATE_NOTE_ACCEPTED,
+    @Tag(14)
     USER_SUSPENDED,
+    @Tag(15)
     USER_RESUMED,
+    @Tag(16)
     LEGAL_HOLD_PLACED,
+    @Tag(17)
     LEGAL_HOLD_RELEASED,
+    @Tag(18)
     REVIEW_SCOPE_REVOKED
   }
 

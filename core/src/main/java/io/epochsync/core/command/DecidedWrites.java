@@ -10,6 +10,7 @@ import io.epochsync.protocol.ByteWriter;
 import io.epochsync.protocol.Mutation;
 import io.epochsync.protocol.Operations;
 import io.epochsync.protocol.ScratchArray;
+import io.epochsync.protocol.Tag;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -42,9 +43,13 @@ public final class DecidedWrites implements RecordCodec.SelfEncoding {
 
   /** The order of the constants is part of the storage format. */
   public enum Form {
+    @Tag(0)
     SKIP,
+    @Tag(1)
     CHANGE,
+    @Tag(2)
     HOLD,
+    @Tag(3)
     OTHER
   }
 

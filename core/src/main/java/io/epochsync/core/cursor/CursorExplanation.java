@@ -8,6 +8,7 @@ import io.epochsync.core.team.Member;
 import io.epochsync.core.team.SizeEstimator;
 import io.epochsync.core.team.Team;
 import io.epochsync.protocol.Event;
+import io.epochsync.protocol.Tag;
 import io.epochsync.protocol.WireName;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -32,10 +33,15 @@ public record CursorExplanation(
 
   /** The largest thing that the next pull does. */
   public enum Action implements WireName {
+    @Tag(0)
     REMOVE_TEAM,
+    @Tag(1)
     RESYNC,
+    @Tag(2)
     CONTINUE_RESYNC,
+    @Tag(3)
     CATCH_UP,
+    @Tag(4)
     NONE
   }
 

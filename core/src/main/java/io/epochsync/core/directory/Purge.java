@@ -1,6 +1,7 @@
 package io.epochsync.core.directory;
 
 import io.epochsync.core.model.TeamRef;
+import io.epochsync.protocol.Tag;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.OptionalInt;
@@ -34,9 +35,12 @@ public record Purge(
 
   /** The stages in the order in which a purge passes them, which is part of the storage format. */
   public enum Stage {
+    @Tag(0)
     FENCED,
     /** A sweep has started, and resumes at once if it is interrupted. */
+    @Tag(1)
     SWEEPING,
+    @Tag(2)
     ERASED
   }
 

@@ -1,11 +1,16 @@
 package io.epochsync.core.directory;
 
+import io.epochsync.protocol.Tag;
+
 /** A patient, user or device, whose access operations run one at a time in its directory. */
 public record Target(Kind kind, String id) {
   /** The order of the constants is part of the storage format. */
   public enum Kind {
+    @Tag(0)
     PATIENT,
+    @Tag(1)
     USER,
+    @Tag(2)
     DEVICE
   }
 

@@ -12,6 +12,7 @@ import io.epochsync.core.patient.JournalEntry;
 import io.epochsync.core.patient.PatientImage;
 import io.epochsync.core.team.DeviceSync;
 import io.epochsync.protocol.Operations;
+import io.epochsync.protocol.Tag;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +45,7 @@ public sealed interface ExportEvent {
    *
    * @param purgedRecords what later purges have removed from {@code image}
    */
+  @Tag(0xD2FF)
   record Creation(String patient, Assignment assignment, byte[] image, List<String> purgedRecords)
       implements ExportEvent {
     /** Returns a {@code CREATE} operation for each record. */
@@ -62,17 +64,21 @@ public sealed interface ExportEvent {
    * @param sequence counts the patient's entries from 1, without gaps and across all of its homes
    * @param purgedRecords what later purges have removed from {@code entry}
    */
+  @Tag(0x1852)
   record Entry(String patient, long sequence, JournalEntry entry, List<String> purgedRecords)
       implements ExportEvent {}
 
   /** Replaces an event of a purged patient, so that the patient's sequence has no gap. */
+  @Tag(0x06E0)
   record Redacted(String patient, long sequence) implements ExportEvent {}
 
   /** A patient in a snapshot. */
+  @Tag(0xD471)
   record State(String patient, Assignment assignment, DetachedPatient content)
       implements ExportEvent {}
 
   /** The whole entry of a patient in its directory. */
+  @Tag(0xA4A9)
   record PatientAccess(
       String patient, PatientEntry entry, List<String> lastTeams, @Nullable LegalHold legalHold)
       implements ExportEvent {
@@ -83,20 +89,26 @@ public sealed interface ExportEvent {
   }
 
   /** The whole entry of a user in its directory. */
+  @Tag(0x252F)
   record UserAccess(Directory.UserListing listing) implements ExportEvent {}
 
   /** A purge that has been fenced. */
+  @Tag(0xCDF8)
   record FencedPurge(Purge purge) implements ExportEvent {}
 
   /** An event of the audit trail. */
+  @Tag(0xABBB)
   record Audit(AuditEvent event) implements ExportEvent {}
 
   /** A row of a team's device registry. The kind {@code TEAM_REMOVED} deletes the row. */
+  @Tag(0x180B)
   record DeviceStore(DeviceSync sync) implements ExportEvent {}
 
   /** The settings of a team in a snapshot. */
+  @Tag(0x09C0)
   record TeamSettings(String team, boolean acceptsLateNotes) implements ExportEvent {}
 
   /** The backups in one target. */
+  @Tag(0x31B6)
   record BackupReport(BackupCatalog.Report report) implements ExportEvent {}
 }

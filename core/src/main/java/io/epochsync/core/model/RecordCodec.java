@@ -7,9 +7,11 @@ import io.epochsync.protocol.Mutation;
 import io.epochsync.protocol.MutationCodec;
 import io.epochsync.protocol.Operations;
 import io.epochsync.protocol.ScratchArray;
+import io.epochsync.protocol.Tag;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.AnnotatedParameterizedType;
 import java.lang.reflect.AnnotatedType;
+import java.lang.reflect.Field;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
@@ -22,10 +24,11 @@ import java.util.function.Function;
 /**
  * The binary codec of commands, messages and rows, derived from their record declarations.
  *
- * <p>A record is its components in order. A sealed interface is a two-byte hash of the simple name
- * of the implementation, and then that record. Renaming such a record, or changing its components,
- * therefore changes the storage format. The exception is a nullable component at the end of a row,
- * which reads as null from a row that was written without it. Thread-safe.
+ * <p>A record is its components in order. A sealed interface is the two-byte {@link Tag} of the
+ * implementation, and then that record. An enum is the tag of its constant. Names are not part of
+ * the format, but any change to the types or the order of components changes it. The exception is a
+ * nullable component at the end of a row, which reads as null from a row that was written without
+ * it. Thread-safe.
  */
 public final class RecordCodec<T> {
   private static final Map<Class<?>, RecordCodec<?>> BASIC_CODECS =
@@ -51,6 +54,7 @@ public final class RecordCodec<T> {
 
   private static final ScratchArray ENCODING = new ScratchArray();
   private static final int MIN_SCRATCH_BYTES = 32 << 10;
+  private static final int MAX_VARIANT_TAG = 0xFFFF;
 
   private final BiConsumer<T, ByteWriter> encoder;
   private final Function<ByteReader, T> decoder;
@@ -90,6 +94,35 @@ public final class RecordCodec<T> {
     return read(new ByteReader(bytes));
   }
 
+  /** Throws unless each constant of the enum {@code type} has its ordinal as its {@link Tag}. */
+  public static void checkEnumTags(Class<?> type) {
+    List<String> names =
+        Arrays.stream(type.getEnumConstants()).map(value -> ((Enum<?>) value).name()).toList();
+    for (Field field : type.getFields()) {
+      Tag tag = field.getAnnotation(Tag.class);
+      int ordinal = names.indexOf(field.getName());
+      if (field.isEnumConstant() && (tag == null || tag.value() != ordinal)) {
+        throw new IllegalArgumentException(
+            type.getName()
+                + "."
+                + field.getName()
+                + " has the ordinal "
+                + ordinal
+                + " and "
+                + (tag == null ? "no @Tag" : "@Tag(" + tag.value() + ")")
+                + "; annotate each constant, and append new ones");
+      }
+    }
+  }
+
+  private static int getVariantTag(Class<?> variant) {
+    Tag tag = variant.getAnnotation(Tag.class);
+    if (tag == null || tag.value() < 0 || tag.value() > MAX_VARIANT_TAG) {
+      throw new IllegalArgumentException(variant + " needs a @Tag from 0 to " + MAX_VARIANT_TAG);
+    }
+    return tag.value();
+  }
+
   private static boolean isPlainRecord(Class<?> type) {
     return type.isRecord()
         && !BASIC_CODECS.containsKey(type)
@@ -111,6 +144,7 @@ public final class RecordCodec<T> {
       return createSelfCodec(type);
     }
     if (type.isEnum()) {
+      checkEnumTags(type);
       Object[] values = type.getEnumConstants();
       return create(
           (value, writer) -> writer.writeEnum((Enum<?>) value),
@@ -153,12 +187,7 @@ public final class RecordCodec<T> {
     record Variant(Class<?> type, int tag, RecordCodec<Object> codec) {}
     Variant[] variants =
         Arrays.stream(type.getPermittedSubclasses())
-            .map(
-                subclass ->
-                    new Variant(
-                        subclass,
-                        subclass.getSimpleName().hashCode() & 0xFFFF,
-                        createCodec(subclass)))
+            .map(subclass -> new Variant(subclass, getVariantTag(subclass), createCodec(subclass)))
             .toArray(Variant[]::new);
     if (Arrays.stream(variants).map(Variant::tag).distinct().count() < variants.length) {
       throw new IllegalArgumentException("the tags of " + type + " are not unique");

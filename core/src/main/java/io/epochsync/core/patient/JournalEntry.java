@@ -5,6 +5,7 @@ import io.epochsync.protocol.ByteWriter;
 import io.epochsync.protocol.Operation;
 import io.epochsync.protocol.OperationScanner;
 import io.epochsync.protocol.Operations;
+import io.epochsync.protocol.Tag;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,12 +48,19 @@ public record JournalEntry(
 
   /** The order of the constants is part of the storage format. */
   public enum Kind {
+    @Tag(0)
     APPLIED,
+    @Tag(1)
     MIRRORED,
+    @Tag(2)
     HELD,
+    @Tag(3)
     RELEASED,
+    @Tag(4)
     DISCARDED,
+    @Tag(5)
     RECORD_PURGED,
+    @Tag(6)
     RELEASE_REFUSED
   }
 

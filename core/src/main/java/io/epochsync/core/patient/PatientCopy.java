@@ -12,6 +12,7 @@ import io.epochsync.protocol.ByteReader;
 import io.epochsync.protocol.Event;
 import io.epochsync.protocol.OperationScanner;
 import io.epochsync.protocol.Operations;
+import io.epochsync.protocol.Tag;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -62,8 +63,11 @@ public final class PatientCopy extends PagedValue<PatientCopy.Row> {
 
   /** The order of the constants is part of the storage format. */
   public enum Role {
+    @Tag(0)
     MIRROR,
+    @Tag(1)
     PENDING_HOME,
+    @Tag(2)
     HOME
   }
 

@@ -8,6 +8,7 @@ import io.epochsync.protocol.ByteReader;
 import io.epochsync.protocol.ByteWriter;
 import io.epochsync.protocol.ErrorCode;
 import io.epochsync.protocol.MalformedDataException;
+import io.epochsync.protocol.Tag;
 import java.util.Base64;
 import java.util.Objects;
 import java.util.zip.CRC32C;
@@ -34,14 +35,23 @@ public record ExportCursor(
 
   /** The parts of a stream. Their ordinals are part of the storage format. */
   public enum Phase {
+    @Tag(0)
     PATIENTS,
+    @Tag(1)
     PATIENT_ACCESS,
+    @Tag(2)
     USER_ACCESS,
+    @Tag(3)
     PURGES,
+    @Tag(4)
     AUDIT,
+    @Tag(5)
     DEVICE_STORES,
+    @Tag(6)
     BACKUP_REPORTS,
+    @Tag(7)
     CHANGES,
+    @Tag(8)
     TEAM_SETTINGS;
 
     Phase getNext() {

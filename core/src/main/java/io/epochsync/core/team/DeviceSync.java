@@ -4,6 +4,7 @@ import io.epochsync.core.cursor.Cursor;
 import io.epochsync.core.cursor.StartPosition;
 import io.epochsync.core.model.Author;
 import io.epochsync.core.partition.Partition;
+import io.epochsync.protocol.Tag;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,17 +40,22 @@ public record DeviceSync(
   /** The order of the constants is part of the storage format. */
   public enum Kind {
     /** The pull had no cursor. A new device receives nothing removed up to {@code accessEpoch}. */
+    @Tag(0)
     STARTED,
     /** The pull's cursor proves that the device has applied the removals up to that epoch. */
+    @Tag(1)
     CONFIRMED,
     /** As {@link #REMOVAL_SENT} in entries of feature level 1, which delete the device's row. */
+    @Tag(2)
     TEAM_REMOVED,
     /** In entries of feature level 2, the pull was answered with the removal of the team. */
+    @Tag(3)
     REMOVAL_SENT,
     /**
      * The store has lost the team, and has erased its copy. From feature level 4 on, {@code
      * accessEpoch} of such a pull is the membership epoch at which it was served.
      */
+    @Tag(4)
     REMOVAL_CONFIRMED
   }
 

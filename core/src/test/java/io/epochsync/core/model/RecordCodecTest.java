@@ -1,6 +1,7 @@
 package io.epochsync.core.model;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochsync.core.command.Authority;
 import io.epochsync.core.command.Command;
@@ -14,6 +15,7 @@ import io.epochsync.protocol.Mutation;
 import io.epochsync.protocol.MutationResult;
 import io.epochsync.protocol.Operation;
 import io.epochsync.protocol.Operations;
+import io.epochsync.protocol.Tag;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashSet;
@@ -31,14 +33,18 @@ final class RecordCodecTest {
   private static final RecordCodec<Shape> CODEC = RecordCodec.of(Shape.class);
 
   enum Color {
+    @Tag(0)
     RED,
+    @Tag(1)
     GREEN
   }
 
   sealed interface Shape {}
 
+  @Tag(1)
   record Empty() implements Shape {}
 
+  @Tag(0x61CA)
   record Sample(
       long id,
       int count,
@@ -52,6 +58,40 @@ final class RecordCodecTest {
   record Inner(long id, @Nullable Long addedLater) {}
 
   record Outer(String name, Inner inner) {}
+
+  sealed interface Untagged {}
+
+  record WithoutTag() implements Untagged {}
+
+  sealed interface Ambiguous {}
+
+  @Tag(7)
+  record First() implements Ambiguous {}
+
+  @Tag(7)
+  record Second() implements Ambiguous {}
+
+  enum Reordered {
+    @Tag(1)
+    SECOND,
+    @Tag(0)
+    FIRST
+  }
+
+  enum UntaggedEnum {
+    ONLY
+  }
+
+  @Test
+  void missingDuplicateOrReorderedTagsAreRefused() {
+    assertThatThrownBy(() -> RecordCodec.of(Untagged.class))
+        .hasMessageContaining("WithoutTag needs a @Tag");
+    assertThatThrownBy(() -> RecordCodec.of(Ambiguous.class)).hasMessageContaining("not unique");
+    assertThatThrownBy(() -> RecordCodec.of(Reordered.class))
+        .hasMessageContaining("SECOND has the ordinal 0 and @Tag(1)");
+    assertThatThrownBy(() -> RecordCodec.of(UntaggedEnum.class))
+        .hasMessageContaining("ONLY has the ordinal 0 and no @Tag");
+  }
 
   @Test
   void recordThatEndsARowCanGainANullableComponent() {

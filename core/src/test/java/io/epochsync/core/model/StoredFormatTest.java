@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochsync.core.command.DecidedWrites;
 import io.epochsync.core.patient.JournalEntry;
 import io.epochsync.core.store.Table;
+import io.epochsync.protocol.Tag;
 import java.io.IOException;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
@@ -68,7 +69,9 @@ final class StoredFormatTest {
     } else if (type instanceof Class<?> declared && declared.isSealed()) {
       addDescription(
           declared,
-          Stream.of(declared.getPermittedSubclasses()).map(Class::getSimpleName).sorted());
+          Stream.of(declared.getPermittedSubclasses())
+              .map(StoredFormatTest::describeVariant)
+              .sorted());
       Stream.of(declared.getPermittedSubclasses()).forEach(this::describeType);
     } else if (type instanceof Class<?> declared && declared.isRecord()) {
       addDescription(
@@ -82,6 +85,10 @@ final class StoredFormatTest {
   private void addDescription(Class<?> type, Stream<String> members) {
     descriptions.put(
         type.getName(), formatName(type) + members.collect(Collectors.joining(", ", "(", ")")));
+  }
+
+  private static String describeVariant(Class<?> variant) {
+    return "%s=0x%04X".formatted(variant.getSimpleName(), variant.getAnnotation(Tag.class).value());
   }
 
   private static String describeComponent(RecordComponent component) {

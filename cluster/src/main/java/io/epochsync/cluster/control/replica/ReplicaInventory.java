@@ -3,6 +3,7 @@ package io.epochsync.cluster.control.replica;
 import io.epochsync.cluster.control.state.Placement;
 import io.epochsync.protocol.ByteReader;
 import io.epochsync.protocol.ByteWriter;
+import io.epochsync.protocol.Tag;
 import java.util.List;
 
 /** The replicas of one node or shard, and the nodes that it knows to be lost. */
@@ -10,9 +11,12 @@ public record ReplicaInventory(List<Integer> lostNodes, List<Replica> replicas) 
   /** What a replica knows about its own data. The ordinals are part of the peer protocol. */
   public enum Condition {
     /** It has caught up since its start. */
+    @Tag(0)
     CURRENT,
     /** Its data may be old, or it is not running. */
+    @Tag(1)
     RESTARTED,
+    @Tag(2)
     EMPTY
   }
 

@@ -3,6 +3,7 @@ package io.epochsync.cluster.control.rpc;
 import io.epochsync.protocol.ByteReader;
 import io.epochsync.protocol.ByteWriter;
 import io.epochsync.protocol.ErrorCode;
+import io.epochsync.protocol.Tag;
 
 /** The answer to a {@link ControllerRequest}. */
 public sealed interface ControllerResponse {
@@ -24,9 +25,13 @@ public sealed interface ControllerResponse {
 
   /** The ordinals are part of the format, so new types go last. */
   enum Type {
+    @Tag(0)
     SUCCESS,
+    @Tag(1)
     REFUSAL,
+    @Tag(2)
     REDIRECT,
+    @Tag(3)
     ROLLBACK
   }
 

@@ -2,6 +2,7 @@ package io.epochsync.cluster.control.state;
 
 import io.epochsync.protocol.ByteReader;
 import io.epochsync.protocol.ByteWriter;
+import io.epochsync.protocol.Tag;
 
 /**
  * One immutable part of the {@link ClusterState}. A record replaces the earlier one of the same
@@ -20,15 +21,25 @@ public sealed interface StateRecord
         InconsistencyRecord {
   /** The ordinals are part of the format, so new types go last. */
   enum Type {
+    @Tag(0)
     SETTINGS,
+    @Tag(1)
     NODE,
+    @Tag(2)
     PLACEMENT,
+    @Tag(3)
     TEAM,
+    @Tag(4)
     CURSOR_KEYS,
+    @Tag(5)
     FEATURE_LEVEL,
+    @Tag(6)
     RECENT_CALLS,
+    @Tag(7)
     HISTORY,
+    @Tag(8)
     ORIGIN,
+    @Tag(9)
     INCONSISTENCY
   }
 

@@ -17,6 +17,7 @@ import io.epochsync.core.message.EncodedMessage;
 import io.epochsync.core.message.Message;
 import io.epochsync.core.model.PartitionTable;
 import io.epochsync.core.model.RecordCodec;
+import io.epochsync.protocol.Tag;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -38,8 +39,11 @@ public record SuspensionPoll(
 
   /** A later constant overrides the earlier ones. */
   private enum Answer {
+    @Tag(0)
     UNKNOWN,
+    @Tag(1)
     ACTIVE,
+    @Tag(2)
     SUSPENDED
   }
 

@@ -7,6 +7,7 @@ import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.command.Command;
 import io.epochsync.core.command.CommandResult;
+import io.epochsync.protocol.Tag;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -50,6 +51,7 @@ public final class RunningPushes {
    *
    * @param senderPartition a mirror's partition for which the sender waits itself, or null
    */
+  @Tag(0xD442)
   public record Start(
       long id,
       long ageMillis,
@@ -60,18 +62,22 @@ public final class RunningPushes {
       implements Request {}
 
   /** The sender still waits. */
+  @Tag(0x0BDF)
   public record Poll(long id) implements Request {}
 
   /** The state of a command. */
   public sealed interface Response {}
 
   /** The command has committed, and its mirrors have it, except in the sender's partition. */
+  @Tag(0x2492)
   public record Finished(CommandResult result) implements Response {}
 
   /** The command waits or runs. */
+  @Tag(0xAD9F)
   public record Running() implements Response {}
 
   /** This leader does not have the command. It may have taken effect. */
+  @Tag(0x442A)
   public record Unknown() implements Response {}
 
   private static final class Entry {

@@ -19,6 +19,7 @@ import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ByteReader;
 import io.epochsync.protocol.ByteWriter;
 import io.epochsync.protocol.ErrorCode;
+import io.epochsync.protocol.Tag;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -51,10 +52,15 @@ public final class PartitionRouter {
 
   /** The order of the constants is part of the peer protocol. */
   private enum Status {
+    @Tag(0)
     OK,
+    @Tag(1)
     NOT_LEADER,
+    @Tag(2)
     OVERLOADED,
+    @Tag(3)
     TOO_LARGE,
+    @Tag(4)
     RELAY_FAILED
   }
 
