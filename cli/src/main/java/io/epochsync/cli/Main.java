@@ -8,7 +8,7 @@ import io.epochsync.cli.bench.BenchCommand;
 import io.epochsync.cli.bench.ExtremeCommand;
 import io.epochsync.cli.bench.HistoryCommand;
 import io.epochsync.cli.demo.DemoCommand;
-import io.epochsync.cluster.NodeRuntime;
+import io.epochsync.cluster.runtime.NodeRuntime;
 import io.epochsync.server.config.ConfigException;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;

@@ -10,7 +10,7 @@ import io.epochsync.cluster.api.ExportService;
 import io.epochsync.cluster.api.HeldWriteService;
 import io.epochsync.cluster.api.ReportService;
 import io.epochsync.cluster.api.SyncService;
-import io.epochsync.cluster.control.CopyCheck;
+import io.epochsync.cluster.control.CloneCheck;
 import io.epochsync.cluster.control.JoinedNode;
 import io.epochsync.cluster.control.ReadinessMonitor;
 import io.epochsync.cluster.control.discovery.ClusterFormation;
@@ -19,6 +19,11 @@ import io.epochsync.cluster.control.state.HistoryRecord;
 import io.epochsync.cluster.control.state.InconsistencyRecord;
 import io.epochsync.cluster.control.state.OriginRecord;
 import io.epochsync.cluster.control.state.StateCache;
+import io.epochsync.cluster.runtime.ClusterNodeConfig;
+import io.epochsync.cluster.runtime.NodeRuntime;
+import io.epochsync.cluster.runtime.NodeStatistics;
+import io.epochsync.cluster.runtime.Readiness;
+import io.epochsync.cluster.spi.DataPlane;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.FailureLog;
 import io.epochsync.consensus.runtime.Futures;
@@ -49,8 +54,8 @@ public final class ClusterNode {
   private final FailureLog declarationFailures;
   private final CompletableFuture<Void> stopRequest = new CompletableFuture<>();
   private final CompletableFuture<Void> stopCompletion = new CompletableFuture<>();
-  private final CompletableFuture<Void> copyDecision = new CompletableFuture<>();
-  private final CompletableFuture<Void> copyAdoption = new CompletableFuture<>();
+  private final CompletableFuture<Void> cloneDecision = new CompletableFuture<>();
+  private final CompletableFuture<Void> cloneAdoption = new CompletableFuture<>();
   private final CompletableFuture<Void> joinCompletion = new CompletableFuture<>();
   private volatile @Nullable JoinedNode joinedNode;
   private volatile @Nullable StateCache stateCache;
@@ -91,7 +96,7 @@ public final class ClusterNode {
   }
 
   /**
-   * With {@code hasCopiedFiles}, the node serves no data until its {@link CopyCheck} has ended.
+   * With {@code hasCopiedFiles}, the node serves no data until its {@link CloneCheck} has ended.
    *
    * @param markerRenewer durably replaces the marker from which {@code hasCopiedFiles} follows, on
    *     any thread. It is null if the nodes have no markers.
@@ -105,8 +110,8 @@ public final class ClusterNode {
       DataPlane.Factory dataPlaneFactory) {
     ClusterNode node = new ClusterNode(config, runtime, markerRenewer, dataPlaneFactory);
     if (!hasCopiedFiles) {
-      node.copyDecision.complete(null);
-      node.copyAdoption.complete(null);
+      node.cloneDecision.complete(null);
+      node.cloneAdoption.complete(null);
     }
     node.loop.execute(
         () -> StateCache.load(runtime, config, cache -> node.joinCluster(cache, createCluster)));
@@ -115,7 +120,7 @@ public final class ClusterNode {
 
   /** Completes when the node has joined its cluster, and no longer counts its files as copies. */
   public CompletableFuture<Void> awaitFileAdoption() {
-    return CompletableFuture.allOf(joinCompletion, copyAdoption);
+    return CompletableFuture.allOf(joinCompletion, cloneAdoption);
   }
 
   /**
@@ -151,7 +156,7 @@ public final class ClusterNode {
   public @Nullable String findOpenHistoryId() {
     HistoryRecord history = getHistory();
     return joinedNode == null
-            || !copyDecision.isDone()
+            || !cloneDecision.isDone()
             || undeclaredRestore != null
             || history.isClosed()
         ? null
@@ -246,7 +251,7 @@ public final class ClusterNode {
           "the cluster is closed after a restore, whose declaration waits for the controller");
     }
     DataPlane dataPlane = getJoinedNode().getDataPlane();
-    if (!copyDecision.isDone()) {
+    if (!cloneDecision.isDone()) {
       throw new ApiException(
           ErrorCode.UNAVAILABLE,
           "the node's files are copies, and too few other nodes have shown whether the cluster was restored");
@@ -278,8 +283,8 @@ public final class ClusterNode {
 
   private void joinCluster(StateCache cache, boolean createCluster) {
     stateCache = cache;
-    CopyCheck copyCheck =
-        new CopyCheck(loop, cache, config.restoreName(), copyDecision, copyAdoption);
+    CloneCheck cloneCheck =
+        new CloneCheck(loop, cache, config.restoreName(), cloneDecision, cloneAdoption);
     Discovery discovery = new Discovery(config, loop, runtime.network(), cache);
     CompletableFuture<Void> joining =
         new ClusterFormation(config, loop, discovery, cache, readiness::reportWaiting)
@@ -296,7 +301,7 @@ public final class ClusterNode {
                     cache,
                     discovery,
                     readiness,
-                    copyCheck,
+                    cloneCheck,
                     markerRenewer,
                     dataPlaneFactory)),
         _ -> stopCompletion.complete(null));

@@ -1,5 +1,5 @@
 /**
  * One node of a cluster. {@link ClusterNode} connects the control plane, which decides where
- * replicas run, to the {@link DataPlane}, which serves teams and patients.
+ * replicas run, to the {@code DataPlane}, which serves teams and patients.
  */
 package io.epochsync.cluster;

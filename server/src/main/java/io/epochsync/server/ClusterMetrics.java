@@ -1,10 +1,10 @@
 package io.epochsync.server;
 
 import io.epochsync.cluster.ClusterNode;
-import io.epochsync.cluster.NodeStatistics;
-import io.epochsync.cluster.QueueStatistics;
-import io.epochsync.cluster.Readiness;
-import io.epochsync.cluster.SchedulingDecision;
+import io.epochsync.cluster.runtime.NodeStatistics;
+import io.epochsync.cluster.runtime.QueueStatistics;
+import io.epochsync.cluster.runtime.Readiness;
+import io.epochsync.cluster.runtime.SchedulingDecision;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;

@@ -2,13 +2,13 @@ package io.epochsync.server;
 
 import com.sun.management.OperatingSystemMXBean;
 import io.epochsync.cluster.ClusterNode;
-import io.epochsync.cluster.ClusterNodeConfig;
-import io.epochsync.cluster.MemoryPool;
-import io.epochsync.cluster.NodeRuntime;
-import io.epochsync.cluster.Readiness;
 import io.epochsync.cluster.control.StartupCheck;
-import io.epochsync.cluster.data.DataPlaneConfig;
 import io.epochsync.cluster.data.DataPlanes;
+import io.epochsync.cluster.data.admission.DataPlaneConfig;
+import io.epochsync.cluster.runtime.ClusterNodeConfig;
+import io.epochsync.cluster.runtime.MemoryPool;
+import io.epochsync.cluster.runtime.NodeRuntime;
+import io.epochsync.cluster.runtime.Readiness;
 import io.epochsync.consensus.netty.NettyEventLoop;
 import io.epochsync.consensus.netty.NettyNetwork;
 import io.epochsync.consensus.netty.PeerProbe;
@@ -54,7 +54,7 @@ public final class Node implements AutoCloseable {
   /** After the handover. A full disk blocks the last writes, which a restart does not need. */
   private static final int CLOSE_TIMEOUT_MILLIS = 2_000;
 
-  /** A hung disk blocks the last renewal of the {@link CopyMarker}. */
+  /** A hung disk blocks the last renewal of the {@link CloneMarker}. */
   private static final int MARKER_TIMEOUT_MILLIS = 200;
 
   private final NodeConfig config;
@@ -131,7 +131,7 @@ public final class Node implements AutoCloseable {
         DataPlaneConfig.createDefault(memory)
             .withLimits(config.limits().getQuotas(), monitor::findShortage, monitor::findDiskSpace)
             .withRetentionMillis(TimeUnit.HOURS.toMillis(config.cluster().retentionHours()));
-    CopyMarker copyMarker = new CopyMarker(config.dataDirectory());
+    CloneMarker cloneMarker = new CloneMarker(config.dataDirectory());
     ScheduledExecutorService markerExecutor =
         Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("copy-marker", true));
     addResource(
@@ -144,13 +144,14 @@ public final class Node implements AutoCloseable {
             clusterConfig,
             runtime,
             createsCluster,
-            copyMarker.isCopy(),
-            () -> copyMarker.requestRenewal(markerExecutor),
+            cloneMarker.isClone(),
+            () -> cloneMarker.requestRenewal(markerExecutor),
             new DataPlanes(runtime.getMainLoop()::getMonotonicMillis, dataConfig));
     var _ =
         clusterNode
             .awaitFileAdoption()
-            .thenRun(() -> copyMarker.scheduleRenewals(markerExecutor, CopyMarker.RENEWAL_MILLIS));
+            .thenRun(
+                () -> cloneMarker.scheduleRenewals(markerExecutor, CloneMarker.RENEWAL_MILLIS));
     if (config.cluster().restoreName() != null) {
       clusterNode.declareRestore(config.cluster().restoreName());
     }

@@ -1,7 +1,7 @@
 package io.epochsync.server;
 
-import io.epochsync.cluster.MemoryGrant;
-import io.epochsync.cluster.MemoryPool;
+import io.epochsync.cluster.runtime.MemoryGrant;
+import io.epochsync.cluster.runtime.MemoryPool;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;

@@ -1,8 +1,8 @@
 package io.epochsync.server;
 
-import io.epochsync.cluster.MemoryPool;
-import io.epochsync.cluster.data.DiskSpace;
-import io.epochsync.cluster.data.Shortage;
+import io.epochsync.cluster.data.admission.DiskSpace;
+import io.epochsync.cluster.data.admission.Shortage;
+import io.epochsync.cluster.runtime.MemoryPool;
 import io.epochsync.consensus.ConsensusConfig;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;

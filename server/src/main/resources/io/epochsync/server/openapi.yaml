@@ -958,7 +958,7 @@ paths:
   /health/live:
     get:
       operationId: checkLiveness
-      summary: Answer while the process serves HTTP
+      summary: Response while the process serves HTTP
       security: []
       responses:
         "200":
@@ -969,7 +969,7 @@ paths:
   /health/ready:
     get:
       operationId: checkReadiness
-      summary: Answer 503, with the reason, unless the node should receive requests
+      summary: Response 503, with the reason, unless the node should receive requests
       security: []
       responses:
         "200":

@@ -2,7 +2,7 @@ package io.epochsync.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochsync.cluster.data.Shortage;
+import io.epochsync.cluster.data.admission.Shortage;
 import io.epochsync.server.ResourceMonitor.Sample;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import org.junit.jupiter.api.Test;

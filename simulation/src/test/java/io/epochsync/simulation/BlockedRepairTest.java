@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochsync.cluster.api.AdminCall;
 import io.epochsync.cluster.api.ClusterService;
 import io.epochsync.cluster.api.ClusterStatus;
-import io.epochsync.cluster.data.Shortage;
+import io.epochsync.cluster.data.admission.Shortage;
 import io.epochsync.consensus.runtime.EventLoop.Priority;
 import io.epochsync.core.model.Lists;
 import io.epochsync.simulation.cluster.ClusterShape;

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochsync.cluster.api.AdminCall;
 import io.epochsync.cluster.api.AdminService;
-import io.epochsync.core.directory.AccessOutcome.Status;
+import io.epochsync.core.access.AccessOutcome.Status;
 import io.epochsync.core.directory.CallLedger;
 import io.epochsync.simulation.cluster.ClusterShape;
 import java.util.concurrent.CompletableFuture;

@@ -1,6 +1,6 @@
 package io.epochsync.simulation;
 
-import io.epochsync.cluster.data.DiskSpace;
+import io.epochsync.cluster.data.admission.DiskSpace;
 import io.epochsync.simulation.cluster.SimulatedCluster;
 import io.epochsync.simulation.workload.Choices;
 

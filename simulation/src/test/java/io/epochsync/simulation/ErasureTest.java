@@ -4,11 +4,11 @@ import static io.epochsync.core.testing.MarkerScanner.createMarkedField;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochsync.cluster.ClusterNode;
-import io.epochsync.cluster.RpcTypes;
 import io.epochsync.cluster.api.AdminCall;
 import io.epochsync.cluster.api.AdminService;
 import io.epochsync.cluster.data.erasure.TestReports;
 import io.epochsync.cluster.data.replica.PartitionReplica;
+import io.epochsync.cluster.runtime.RpcTypes;
 import io.epochsync.consensus.ReplicatedStateMachine.SnapshotSource;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.simulated.Scheduler;

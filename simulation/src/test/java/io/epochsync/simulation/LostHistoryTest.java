@@ -7,7 +7,7 @@ import io.epochsync.cluster.api.AdminCall;
 import io.epochsync.cluster.api.AdminService;
 import io.epochsync.cluster.api.ClusterService;
 import io.epochsync.consensus.runtime.EventLoop.Priority;
-import io.epochsync.core.directory.Target;
+import io.epochsync.core.access.Target;
 import io.epochsync.core.model.Author;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ErrorCode;

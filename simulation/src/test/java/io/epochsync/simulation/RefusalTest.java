@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochsync.cluster.api.ClusterStatus;
-import io.epochsync.cluster.data.DiskSpace;
-import io.epochsync.cluster.data.Shortage;
+import io.epochsync.cluster.data.admission.DiskSpace;
+import io.epochsync.cluster.data.admission.Shortage;
 import io.epochsync.protocol.Mutation;
 import io.epochsync.protocol.MutationResult;
 import io.epochsync.protocol.MutationResult.Reason;

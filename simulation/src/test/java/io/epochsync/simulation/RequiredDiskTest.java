@@ -2,7 +2,7 @@ package io.epochsync.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochsync.cluster.data.Shortage;
+import io.epochsync.cluster.data.admission.Shortage;
 import io.epochsync.protocol.MutationResult;
 import io.epochsync.protocol.TeamRoute;
 import io.epochsync.simulation.cluster.ClusterShape;

@@ -7,7 +7,7 @@ import io.epochsync.cluster.api.ExportService;
 import io.epochsync.cluster.api.GatedResponse;
 import io.epochsync.cluster.api.HeldWriteService;
 import io.epochsync.cluster.api.SyncService.WriteQuery;
-import io.epochsync.cluster.data.DiskSpace;
+import io.epochsync.cluster.data.admission.DiskSpace;
 import io.epochsync.core.directory.Purge;
 import io.epochsync.core.partition.WriteStatus;
 import io.epochsync.core.patient.HeldWrite;

@@ -20,7 +20,7 @@ final class RocksStore implements Store {
   private final Database database;
   private final int groupId;
   private final Object writeLock = new Object();
-  private final List<RowExport> openExports = new CopyOnWriteArrayList<>();
+  private final List<RowSnapshot> openSnapshots = new CopyOnWriteArrayList<>();
   private int lastAllocatedGeneration;
   private volatile long lastSequence;
 
@@ -75,7 +75,7 @@ final class RocksStore implements Store {
   public void write(RowBatch batch) {
     synchronized (writeLock) {
       byte[] writePrefix = getPrefix();
-      openExports.forEach(export -> export.saveRows(batch));
+      openSnapshots.forEach(snapshot -> snapshot.saveRows(batch));
       lastSequence = database.writeRows(writePrefix, batch);
     }
   }
@@ -94,25 +94,25 @@ final class RocksStore implements Store {
   }
 
   @Override
-  public Export openExport() {
-    RowExport export;
+  public Snapshot openSnapshot() {
+    RowSnapshot snapshot;
     synchronized (writeLock) {
-      export = new RowExport(database, getPrefix());
-      openExports.add(export);
+      snapshot = new RowSnapshot(database, getPrefix());
+      openSnapshots.add(snapshot);
     }
-    return new Export() {
+    return new Snapshot() {
       @Override
       public byte[] readChunk() {
         synchronized (writeLock) {
           getPrefix();
-          return export.readChunk();
+          return snapshot.readChunk();
         }
       }
 
       @Override
       public void close() {
-        export.fail("it is closed");
-        openExports.remove(export);
+        snapshot.fail("it is closed");
+        openSnapshots.remove(snapshot);
       }
     };
   }
@@ -179,7 +179,7 @@ final class RocksStore implements Store {
         byte[] generationValue = ByteBuffer.allocate(Integer.BYTES).putInt(generation).array();
         long sequence = database.write(batch -> batch.put(generationKey, generationValue));
         prefix = importPrefix;
-        openExports.forEach(export -> export.fail("an import replaced the rows"));
+        openSnapshots.forEach(snapshot -> snapshot.fail("an import replaced the rows"));
         lastSequence = database.deleteRows(replacedPrefix);
         database.flush(sequence);
       }

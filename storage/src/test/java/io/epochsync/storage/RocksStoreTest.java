@@ -249,7 +249,7 @@ class RocksStoreTest extends StoreContract {
     openStore();
     assertThatThrownBy(() -> store.get(encode("b"))).isInstanceOf(CorruptStoreException.class);
     assertThatThrownBy(() -> readRows(store)).isInstanceOf(CorruptStoreException.class);
-    assertThatThrownBy(store.openExport()::readChunk).isInstanceOf(CorruptStoreException.class);
+    assertThatThrownBy(store.openSnapshot()::readChunk).isInstanceOf(CorruptStoreException.class);
 
     provider.close();
     assertThatThrownBy(this::openProvider).isInstanceOf(CorruptStoreException.class);
@@ -268,10 +268,10 @@ class RocksStoreTest extends StoreContract {
     int rowCount = 260;
     IntStream.range(0, rowCount).forEach(index -> writeRows(store, "key" + index, value));
     List<Integer> lengths = new ArrayList<>();
-    try (Store.Export export = store.openExport()) {
+    try (Store.Snapshot snapshot = store.openSnapshot()) {
       IntStream.range(0, rowCount).forEach(index -> writeRows(store, "key" + index, null));
       assertThat(listFiles("")).noneMatch(file -> file.toString().contains("spill"));
-      for (byte[] chunk = export.readChunk(); chunk.length > 0; chunk = export.readChunk()) {
+      for (byte[] chunk = snapshot.readChunk(); chunk.length > 0; chunk = snapshot.readChunk()) {
         RowChunk.visitRows(chunk, (_, row) -> lengths.add(row.length));
       }
     }

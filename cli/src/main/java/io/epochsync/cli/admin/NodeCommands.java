@@ -1,7 +1,7 @@
 package io.epochsync.cli.admin;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.epochsync.cluster.ControlConfig;
+import io.epochsync.cluster.runtime.ControlConfig;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.List;

@@ -1,9 +1,9 @@
 package io.epochsync.cluster.api;
 
-import io.epochsync.core.directory.AccessResult;
+import io.epochsync.core.access.AccessResult;
+import io.epochsync.core.access.Target;
 import io.epochsync.core.directory.LegalHold;
 import io.epochsync.core.directory.Purge;
-import io.epochsync.core.directory.Target;
 import io.epochsync.core.team.DeviceSync;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.Operations;
@@ -72,7 +72,8 @@ public interface AdminService {
     }
 
     /** Returns the first {@code limit} of {@code sorted}, which has more if the list goes on. */
-    public static <T> Listing<T> cut(List<T> sorted, int limit, Function<T, String> position) {
+    public static <T> Listing<T> createPage(
+        List<T> sorted, int limit, Function<T, String> position) {
       return sorted.size() <= limit
           ? new Listing<>(sorted, null)
           : new Listing<>(sorted.subList(0, limit), position.apply(sorted.get(limit - 1)));

@@ -1,11 +1,11 @@
 package io.epochsync.cluster.api;
 
+import io.epochsync.core.access.Target;
 import io.epochsync.core.audit.AuditEvent;
-import io.epochsync.core.cursor.CursorExplanation;
 import io.epochsync.core.directory.Directory;
 import io.epochsync.core.directory.Purge;
-import io.epochsync.core.directory.Target;
 import io.epochsync.core.model.Author;
+import io.epochsync.core.page.CursorExplanation;
 import io.epochsync.core.team.DeviceSync;
 import io.epochsync.core.team.Member;
 import java.util.List;

@@ -1,10 +1,10 @@
 package io.epochsync.cluster.control;
 
-import io.epochsync.cluster.RpcTypes;
 import io.epochsync.cluster.api.ClusterStatus;
 import io.epochsync.cluster.control.rpc.ControllerClient;
 import io.epochsync.cluster.control.state.NodeRecord;
 import io.epochsync.cluster.control.state.StateCache;
+import io.epochsync.cluster.runtime.RpcTypes;
 import io.epochsync.consensus.RaftHost;
 import io.epochsync.consensus.runtime.Failures;
 import io.epochsync.consensus.runtime.Futures;

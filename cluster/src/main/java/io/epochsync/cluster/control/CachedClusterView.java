@@ -3,7 +3,6 @@ package io.epochsync.cluster.control;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.epochsync.cluster.ClusterView;
 import io.epochsync.cluster.api.ClusterStatus;
 import io.epochsync.cluster.control.replica.ReplicaManager;
 import io.epochsync.cluster.control.rpc.ControllerClient;
@@ -17,6 +16,7 @@ import io.epochsync.cluster.control.state.InconsistencyRecord;
 import io.epochsync.cluster.control.state.NodeRecord;
 import io.epochsync.cluster.control.state.Placement;
 import io.epochsync.cluster.control.state.ShardStateCache;
+import io.epochsync.cluster.spi.ClusterView;
 import io.epochsync.consensus.Member;
 import io.epochsync.consensus.RaftGroup;
 import io.epochsync.consensus.Succession;
@@ -151,7 +151,7 @@ final class CachedClusterView implements ClusterView {
   }
 
   @Override
-  public CompletableFuture<Void> renewCopyMarkers() {
+  public CompletableFuture<Void> renewCloneMarkers() {
     return shard.callShard(Shard.MAIN_INDEX, markers::renewMarkers);
   }
 

@@ -1,7 +1,5 @@
 package io.epochsync.cluster.control;
 
-import io.epochsync.cluster.ClusterNodeConfig;
-import io.epochsync.cluster.NodeRuntime;
 import io.epochsync.cluster.control.discovery.Discovery;
 import io.epochsync.cluster.control.rpc.ControllerClient;
 import io.epochsync.cluster.control.rpc.HeartbeatResponse;
@@ -11,6 +9,8 @@ import io.epochsync.cluster.control.state.NodeDescriptor;
 import io.epochsync.cluster.control.state.NodeFaults;
 import io.epochsync.cluster.control.state.NodeReport;
 import io.epochsync.cluster.control.state.StateCache;
+import io.epochsync.cluster.runtime.ClusterNodeConfig;
+import io.epochsync.cluster.runtime.NodeRuntime;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
 import org.slf4j.Logger;

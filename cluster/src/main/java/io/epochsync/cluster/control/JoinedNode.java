@@ -1,9 +1,5 @@
 package io.epochsync.cluster.control;
 
-import io.epochsync.cluster.ClusterNodeConfig;
-import io.epochsync.cluster.DataPlane;
-import io.epochsync.cluster.NodeRuntime;
-import io.epochsync.cluster.NodeStatistics;
 import io.epochsync.cluster.api.ClusterService;
 import io.epochsync.cluster.api.ClusterStatus;
 import io.epochsync.cluster.control.controller.ControllerHost;
@@ -14,6 +10,10 @@ import io.epochsync.cluster.control.state.ClusterState;
 import io.epochsync.cluster.control.state.Placement;
 import io.epochsync.cluster.control.state.ShardStateCache;
 import io.epochsync.cluster.control.state.StateCache;
+import io.epochsync.cluster.runtime.ClusterNodeConfig;
+import io.epochsync.cluster.runtime.NodeRuntime;
+import io.epochsync.cluster.runtime.NodeStatistics;
+import io.epochsync.cluster.spi.DataPlane;
 import io.epochsync.consensus.PeerRpc;
 import io.epochsync.consensus.RaftHost;
 import io.epochsync.consensus.raft.RaftHosts;
@@ -36,7 +36,7 @@ public final class JoinedNode {
   private final EventLoop loop;
   private final StateCache cache;
   private final ReadinessMonitor readiness;
-  private final CopyCheck copyCheck;
+  private final CloneCheck cloneCheck;
   private final ControllerHost controllerHost;
   private final JoinedShards shards;
   private final HeartbeatSender heartbeats;
@@ -50,7 +50,7 @@ public final class JoinedNode {
       StateCache cache,
       Discovery discovery,
       ReadinessMonitor readiness,
-      CopyCheck copyCheck,
+      CloneCheck cloneCheck,
       @Nullable Supplier<CompletableFuture<Void>> markerRenewer,
       DataPlane.Factory dataPlaneFactory) {}
 
@@ -66,7 +66,7 @@ public final class JoinedNode {
     loop = context.runtime().getMainLoop();
     cache = context.cache();
     readiness = context.readiness();
-    copyCheck = context.copyCheck();
+    cloneCheck = context.cloneCheck();
     clusterService =
         new NodeClusterService(
             loop,
@@ -110,7 +110,7 @@ public final class JoinedNode {
                     context.config().consensus(),
                     clusterId,
                     localNode,
-                    context.copyCheck().hasCopiedFiles()))
+                    context.cloneCheck().hasCopiedFiles()))
         .thenCompose(
             hosts ->
                 listStoredPartitions(runtime)
@@ -178,10 +178,10 @@ public final class JoinedNode {
     new CacheBroadcast(hosts.getFirst(), cache, controller).registerHandler();
     LossReporter lossReporter = new LossReporter(loop, rpc, cache, controller);
     lossReporter.registerHandler();
-    context.copyCheck().start(hosts.getFirst(), lossReporter);
+    context.cloneCheck().start(hosts.getFirst(), lossReporter);
     MarkerRenewal markers =
         new MarkerRenewal(
-            loop, hosts.getFirst(), cache, context.copyCheck(), context.markerRenewer());
+            loop, hosts.getFirst(), cache, context.cloneCheck(), context.markerRenewer());
     ControllerHost controllerHost =
         new ControllerHost(loop, context.runtime().disk(), rpc, cache, context.config().control());
     List<ShardStateCache> copies =
@@ -224,7 +224,7 @@ public final class JoinedNode {
       return;
     }
     if (voters.waitReasons().isEmpty()) {
-      copyCheck.recordCatchUp();
+      cloneCheck.recordCatchUp();
     }
     // Only a founder still needs its disk ID for a replica that is no voter of a partition.
     boolean isWaiting =

@@ -1,8 +1,5 @@
 package io.epochsync.cluster.control;
 
-import io.epochsync.cluster.ClusterView;
-import io.epochsync.cluster.DataPlane;
-import io.epochsync.cluster.NodeStatistics;
 import io.epochsync.cluster.control.controller.ControllerHost;
 import io.epochsync.cluster.control.replica.LeadershipHandover;
 import io.epochsync.cluster.control.replica.PartitionStorage;
@@ -13,6 +10,9 @@ import io.epochsync.cluster.control.rpc.LeaderTable;
 import io.epochsync.cluster.control.state.NodeReport;
 import io.epochsync.cluster.control.state.ReplicaReport;
 import io.epochsync.cluster.control.state.ShardStateCache;
+import io.epochsync.cluster.runtime.NodeStatistics;
+import io.epochsync.cluster.spi.ClusterView;
+import io.epochsync.cluster.spi.DataPlane;
 import io.epochsync.consensus.RaftHost;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.core.store.StoreProvider;
@@ -69,7 +69,7 @@ final class JoinedShard {
             cache,
             context.config().control(),
             storedPartitions,
-            context.copyCheck()::mayOpenPartition,
+            context.cloneCheck()::mayOpenPartition,
             group ->
                 group == RaftHost.CONTROLLER_GROUP
                     ? controllerHost

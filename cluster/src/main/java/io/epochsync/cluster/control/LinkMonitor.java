@@ -1,8 +1,8 @@
 package io.epochsync.cluster.control;
 
-import io.epochsync.cluster.RpcTypes;
 import io.epochsync.cluster.api.ClusterStatus;
 import io.epochsync.cluster.control.state.StateCache;
+import io.epochsync.cluster.runtime.RpcTypes;
 import io.epochsync.consensus.PeerRpc;
 import io.epochsync.consensus.RaftHost;
 import io.epochsync.consensus.runtime.EventLoop;

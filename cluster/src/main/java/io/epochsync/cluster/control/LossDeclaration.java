@@ -1,11 +1,11 @@
 package io.epochsync.cluster.control;
 
-import io.epochsync.cluster.RpcTypes;
 import io.epochsync.cluster.api.AdminCall;
 import io.epochsync.cluster.api.LossAssessment;
 import io.epochsync.cluster.control.planning.NodePlanner;
 import io.epochsync.cluster.control.replica.ReplicaInventory;
 import io.epochsync.cluster.control.state.StateCache;
+import io.epochsync.cluster.runtime.RpcTypes;
 import io.epochsync.consensus.RaftHost;
 import io.epochsync.consensus.UnavailableException;
 import io.epochsync.consensus.runtime.EventLoop;

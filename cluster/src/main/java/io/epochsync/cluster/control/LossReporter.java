@@ -1,9 +1,9 @@
 package io.epochsync.cluster.control;
 
-import io.epochsync.cluster.RpcTypes;
 import io.epochsync.cluster.control.rpc.ControllerClient;
 import io.epochsync.cluster.control.state.HistoryLoss;
 import io.epochsync.cluster.control.state.StateCache;
+import io.epochsync.cluster.runtime.RpcTypes;
 import io.epochsync.consensus.PeerRpc;
 import io.epochsync.consensus.RaftHost;
 import io.epochsync.consensus.runtime.EventLoop;

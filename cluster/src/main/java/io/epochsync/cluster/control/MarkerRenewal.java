@@ -1,7 +1,7 @@
 package io.epochsync.cluster.control;
 
-import io.epochsync.cluster.RpcTypes;
 import io.epochsync.cluster.control.state.StateCache;
+import io.epochsync.cluster.runtime.RpcTypes;
 import io.epochsync.consensus.RaftHost;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Makes a majority of the nodes replace the marker by which they recognize copied files. After
- * that, the {@link CopyCheck} also detects a restore in place of any earlier copy. Runs on the main
- * shard's loop.
+ * that, the {@link CloneCheck} also detects a restore in place of any earlier copy. Runs on the
+ * main shard's loop.
  */
 final class MarkerRenewal {
   private static final long PEER_TIMEOUT_MILLIS = 1_000;
@@ -38,7 +38,7 @@ final class MarkerRenewal {
       EventLoop loop,
       RaftHost host,
       StateCache cache,
-      CopyCheck copyCheck,
+      CloneCheck cloneCheck,
       @Nullable Supplier<CompletableFuture<Void>> renewer) {
     this.loop = loop;
     this.host = host;
@@ -49,9 +49,9 @@ final class MarkerRenewal {
       // A copy must keep the marker that identifies it until it is adopted.
       host.getRpc()
           .registerHandler(
-              RpcTypes.RENEW_COPY_MARKER,
+              RpcTypes.RENEW_CLONE_MARKER,
               (_, _) ->
-                  (copyCheck.isAdopted() ? localRenewals.addRequest() : CompletableFuture.allOf())
+                  (cloneCheck.isAdopted() ? localRenewals.addRequest() : CompletableFuture.allOf())
                       .thenApply(_ -> NO_BYTES));
     }
   }
@@ -70,7 +70,7 @@ final class MarkerRenewal {
   }
 
   private CompletableFuture<Void> runRound() {
-    List<Integer> nodes = CopyCheck.listVoterNodes(cache.getState(), host);
+    List<Integer> nodes = CloneCheck.listVoterNodes(cache.getState(), host);
     nextRoundMillis = loop.getMonotonicMillis() + INTERVAL_MILLIS_PER_NODE * nodes.size();
     CompletableFuture<Void> completion = new CompletableFuture<>();
     Set<Integer> renewedNodes = new HashSet<>();
@@ -84,14 +84,14 @@ final class MarkerRenewal {
                     .call(
                         node,
                         RaftHost.CONTROLLER_GROUP,
-                        RpcTypes.RENEW_COPY_MARKER,
+                        RpcTypes.RENEW_CLONE_MARKER,
                         NO_BYTES,
                         PEER_TIMEOUT_MILLIS)
                     .thenRun(
                         () -> {
                           renewedNodes.add(node);
                           if (renewedNodes.size() > nodes.size() / 2
-                              && CopyCheck.isRestore(
+                              && CloneCheck.isRestore(
                                   cache.getState(), nodes, renewedNodes::contains)) {
                             finishRound.run();
                           }

@@ -2,7 +2,6 @@ package io.epochsync.cluster.control;
 
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import io.epochsync.cluster.NodeRuntime;
 import io.epochsync.cluster.api.AdminCall;
 import io.epochsync.cluster.api.AdminService;
 import io.epochsync.cluster.api.ApiCalls;
@@ -16,6 +15,7 @@ import io.epochsync.cluster.control.state.Observation;
 import io.epochsync.cluster.control.state.RecentCalls;
 import io.epochsync.cluster.control.state.ReplicaReport;
 import io.epochsync.cluster.control.state.StateCache;
+import io.epochsync.cluster.runtime.NodeRuntime;
 import io.epochsync.consensus.RaftHost;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.core.model.TeamRef;
@@ -49,7 +49,7 @@ record NodeClusterService(
                     status ->
                         new StatusBuilder(
                                 cache.getState(), status.observation(), host.getLostNodes())
-                            .buildStatus(cache.getLocalNode(), true, status.isSettled()))
+                            .buildStatus(cache.getLocalNode(), true, status.hasConverged()))
                 .exceptionallyCompose(
                     _ -> shards.createReports().thenApply(this::buildLocalStatus)));
   }
@@ -75,7 +75,7 @@ record NodeClusterService(
                     _ -> {
                       List<TeamRef> teams =
                           cache.getState().listTeams(after == null ? "" : after, limit + 1L);
-                      return AdminService.Listing.cut(teams, limit, TeamRef::name);
+                      return AdminService.Listing.createPage(teams, limit, TeamRef::name);
                     }));
   }
 

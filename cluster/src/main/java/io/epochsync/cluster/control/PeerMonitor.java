@@ -1,7 +1,7 @@
 package io.epochsync.cluster.control;
 
-import io.epochsync.cluster.ClusterView;
-import io.epochsync.cluster.RpcTypes;
+import io.epochsync.cluster.runtime.RpcTypes;
+import io.epochsync.cluster.spi.ClusterView;
 import io.epochsync.consensus.PeerRpc;
 import io.epochsync.consensus.RaftHost;
 import io.epochsync.consensus.runtime.EventLoop;

@@ -1,8 +1,8 @@
 package io.epochsync.cluster.control;
 
-import io.epochsync.cluster.Readiness;
 import io.epochsync.cluster.control.replica.ReplicaManager;
 import io.epochsync.cluster.control.state.Placement;
+import io.epochsync.cluster.runtime.Readiness;
 import io.epochsync.consensus.runtime.EventLoop;
 import java.util.Map;
 import org.slf4j.Logger;

@@ -1,11 +1,11 @@
 package io.epochsync.cluster.control;
 
-import io.epochsync.cluster.ClusterNodeConfig;
 import io.epochsync.cluster.api.ClusterStatus;
 import io.epochsync.cluster.control.state.CacheContent;
 import io.epochsync.cluster.control.state.ClusterState;
 import io.epochsync.cluster.control.state.NodeRecord;
 import io.epochsync.cluster.control.state.StateCache;
+import io.epochsync.cluster.runtime.ClusterNodeConfig;
 import io.epochsync.consensus.LevelRange;
 import io.epochsync.consensus.RestoreNames;
 import io.epochsync.consensus.log.LogInspection;

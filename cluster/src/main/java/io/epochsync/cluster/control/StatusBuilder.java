@@ -29,7 +29,7 @@ record StatusBuilder(ClusterState state, Observation observation, List<Integer> 
     return placement.isController() ? CONTROLLER_ID : placement.group();
   }
 
-  ClusterStatus buildStatus(int reportingNode, boolean isCurrent, boolean isSettled) {
+  ClusterStatus buildStatus(int reportingNode, boolean isCurrent, boolean hasConverged) {
     List<ClusterStatus.Group> partitions =
         state.getPartitionPlacements().stream().map(this::buildGroup).toList();
     ClusterSettings settings = state.getSettings();
@@ -37,7 +37,7 @@ record StatusBuilder(ClusterState state, Observation observation, List<Integer> 
         HexFormat.of().toHexDigits(settings.clusterId()),
         isCurrent,
         reportingNode,
-        isSettled,
+        hasConverged,
         settings.replicationFactor(),
         state.getTeamCount(),
         state.getCursorKeys().getSigningKeyId(),

@@ -2,9 +2,11 @@ package io.epochsync.cluster.data;
 
 import static java.util.Objects.requireNonNull;
 
-import io.epochsync.cluster.ClusterView;
-import io.epochsync.cluster.DataPlane;
 import io.epochsync.cluster.api.SyncService;
+import io.epochsync.cluster.data.admission.DataPlaneConfig;
+import io.epochsync.cluster.data.admission.DeviceQuota;
+import io.epochsync.cluster.spi.ClusterView;
+import io.epochsync.cluster.spi.DataPlane;
 import io.epochsync.consensus.RaftHost;
 import io.epochsync.consensus.runtime.Shard;
 import java.util.Map;

@@ -1,11 +1,5 @@
 package io.epochsync.cluster.data;
 
-import io.epochsync.cluster.ClusterView;
-import io.epochsync.cluster.DataPlane;
-import io.epochsync.cluster.MemoryGrant;
-import io.epochsync.cluster.MemoryPool;
-import io.epochsync.cluster.QueueStatistics;
-import io.epochsync.cluster.SchedulingDecision;
 import io.epochsync.cluster.api.AdminService;
 import io.epochsync.cluster.api.ExportService;
 import io.epochsync.cluster.api.GatedResponse;
@@ -28,6 +22,15 @@ import io.epochsync.cluster.data.admin.PatientRead;
 import io.epochsync.cluster.data.admin.PurgeListing;
 import io.epochsync.cluster.data.admin.Purges;
 import io.epochsync.cluster.data.admin.ReviewHistory;
+import io.epochsync.cluster.data.admission.AdmissionQueues;
+import io.epochsync.cluster.data.admission.BulkLoad;
+import io.epochsync.cluster.data.admission.DataPlaneConfig;
+import io.epochsync.cluster.data.admission.DecisionCounter;
+import io.epochsync.cluster.data.admission.Shortage;
+import io.epochsync.cluster.data.admission.ShortageGuard;
+import io.epochsync.cluster.data.authorization.ReviewerFence;
+import io.epochsync.cluster.data.authorization.SuspensionFence;
+import io.epochsync.cluster.data.authorization.SuspensionPoll;
 import io.epochsync.cluster.data.erasure.DeviceConfirmations;
 import io.epochsync.cluster.data.erasure.OldDiskCheck;
 import io.epochsync.cluster.data.erasure.ShardEraser;
@@ -37,13 +40,7 @@ import io.epochsync.cluster.data.export.ExportRead;
 import io.epochsync.cluster.data.export.NodeExportService;
 import io.epochsync.cluster.data.export.PurgeSearch;
 import io.epochsync.cluster.data.export.SurvivingCopy;
-import io.epochsync.cluster.data.fence.FenceTracker;
-import io.epochsync.cluster.data.fence.GateRequest;
-import io.epochsync.cluster.data.fence.LeaseGrantor;
 import io.epochsync.cluster.data.fence.PageMemory;
-import io.epochsync.cluster.data.fence.ReviewerFence;
-import io.epochsync.cluster.data.fence.SuspensionFence;
-import io.epochsync.cluster.data.fence.SuspensionPoll;
 import io.epochsync.cluster.data.maintenance.CacheWarmer;
 import io.epochsync.cluster.data.maintenance.CheckpointScheduler;
 import io.epochsync.cluster.data.maintenance.MemoryMonitor;
@@ -53,15 +50,20 @@ import io.epochsync.cluster.data.maintenance.SuspensionBackfill;
 import io.epochsync.cluster.data.replica.AccessDriver;
 import io.epochsync.cluster.data.replica.CheckpointBacklog;
 import io.epochsync.cluster.data.replica.DigestChecker;
+import io.epochsync.cluster.data.replica.FenceTracker;
+import io.epochsync.cluster.data.replica.GateRequest;
 import io.epochsync.cluster.data.replica.HandoffSender;
+import io.epochsync.cluster.data.replica.LeaseGrantor;
+import io.epochsync.cluster.data.replica.PartitionCall;
 import io.epochsync.cluster.data.replica.PartitionLeader;
 import io.epochsync.cluster.data.replica.PartitionReplica;
 import io.epochsync.cluster.data.replica.SequenceCheck;
+import io.epochsync.cluster.data.replica.SharedBuilds;
 import io.epochsync.cluster.data.replica.StalledDestinations;
 import io.epochsync.cluster.data.replica.StoreJobs;
+import io.epochsync.cluster.data.replica.TeamWatchers;
 import io.epochsync.cluster.data.routing.AdminRouter;
 import io.epochsync.cluster.data.routing.Directories;
-import io.epochsync.cluster.data.routing.PartitionCall;
 import io.epochsync.cluster.data.routing.PartitionRouter;
 import io.epochsync.cluster.data.routing.PushRouter;
 import io.epochsync.cluster.data.sync.LateNoteCheck;
@@ -69,11 +71,16 @@ import io.epochsync.cluster.data.sync.PullStarter;
 import io.epochsync.cluster.data.sync.ReaderBalancer;
 import io.epochsync.cluster.data.sync.RestoreQueries;
 import io.epochsync.cluster.data.sync.ShardSyncService;
-import io.epochsync.cluster.data.sync.SharedBuilds;
 import io.epochsync.cluster.data.sync.StatusJob;
-import io.epochsync.cluster.data.sync.TeamWatchers;
+import io.epochsync.cluster.runtime.MemoryGrant;
+import io.epochsync.cluster.runtime.MemoryPool;
+import io.epochsync.cluster.runtime.QueueStatistics;
+import io.epochsync.cluster.runtime.SchedulingDecision;
+import io.epochsync.cluster.spi.ClusterView;
+import io.epochsync.cluster.spi.DataPlane;
 import io.epochsync.consensus.PeerRpc;
 import io.epochsync.consensus.RaftHost;
+import io.epochsync.consensus.ReplicaStatus;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.consensus.runtime.Shard;
@@ -92,6 +99,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Assembles the data plane of one shard. Create it on the shard's loop. */
@@ -106,7 +114,7 @@ final class ShardDataPlane implements DataPlane {
           AccessDriver.RUN_CALL,
           AdminRouter.READ_CLOCK,
           DeviceLookup.FIND,
-          DeviceLookup.READ_USER,
+          Directories.READ_USER,
           DeviceLookup.SCAN,
           PatientListing.LIST,
           Purges.READ_LEGAL_HOLD,
@@ -117,7 +125,7 @@ final class ShardDataPlane implements DataPlane {
           LeaseGrantor.AWAIT_FENCE,
           FenceTracker.NOTIFY,
           Directories.READ_PATIENTS,
-          Directories.READ_USER,
+          Directories.READ_USER_LISTING,
           Directories.FIND_ANNOUNCED_HOME,
           HandoffSender.FIND_URGENT_REQUEST,
           Directories.FIND_CALL_RESULT,
@@ -243,9 +251,11 @@ final class ShardDataPlane implements DataPlane {
     balancer =
         new ReaderBalancer(
             loop, rpc, view, replicas, builds, queues.bulkWrites, queues.changePages);
-    bulkLoad = new BulkLoad(queues.bulkWrites, queues.changePages, queues.resyncPages, balancer);
+    bulkLoad =
+        new BulkLoad(
+            queues.bulkWrites, queues.changePages, queues.resyncPages, balancer::hasWaitingReaders);
     cacheWarmer = new CacheWarmer(loop, host, replicas, builds, bulkLoad);
-    shortages = new ShortageGuard(shard, loop, host, rpc, view, config, replicas);
+    shortages = new ShortageGuard(shard, loop, host, rpc, view, config, this::streamLeaderStatuses);
     devices = new DeviceConfirmations(loop, view, router, directories);
     eraser =
         new ShardEraser(
@@ -325,8 +335,8 @@ final class ShardDataPlane implements DataPlane {
             builds,
             caches,
             pageMemory,
-            queues.smallExports,
-            queues.largeExports)
+            queues.smallHandoffs,
+            queues.largeHandoffs)
         .schedule();
     new DigestChecker(loop, rpc, view, replicas).schedule();
     Retention.schedule(loop, config, replicas);
@@ -353,7 +363,7 @@ final class ShardDataPlane implements DataPlane {
             backlog,
             bulkLoad,
             decisions,
-            eraser,
+            eraser::invalidatePartition,
             shardWaiters,
             this::createLeader,
             partition,
@@ -416,7 +426,7 @@ final class ShardDataPlane implements DataPlane {
 
   @Override
   public boolean hasBulkLoad() {
-    return bulkLoad.isUnderBulkLoad() || cacheWarmer.isInWave();
+    return bulkLoad.isUnderBulkLoad() || cacheWarmer.isInReassignmentBurst();
   }
 
   @Override
@@ -453,22 +463,40 @@ final class ShardDataPlane implements DataPlane {
   }
 
   private PartitionLeader createLeader(PartitionReplica replica) {
-    return new PartitionLeader(
-        loop,
-        rpc,
-        view,
-        config,
-        replicas,
-        router,
-        queues.bulkWrites,
-        queues.purges,
-        queues.smallExports,
-        queues.largeExports,
-        queues.outboxBatches,
-        dataPlanes.heldWriteQuota,
-        shortages,
-        stalledDestinations,
-        replica);
+    PartitionLeader leader =
+        new PartitionLeader(
+            loop,
+            rpc,
+            view,
+            config,
+            replicas,
+            router,
+            queues.bulkWrites,
+            queues.purges,
+            queues.smallHandoffs,
+            queues.largeHandoffs,
+            queues.outboxBatches,
+            dataPlanes.heldWriteQuota,
+            shortages,
+            stalledDestinations,
+            replica);
+    if (replica.partition == SweepCoordinator.PARTITION) {
+      leader.addTask(
+          new SweepCoordinator(
+              loop,
+              rpc,
+              view,
+              router,
+              replica.getState().getDirectory().getPurgeLedger(),
+              leader.commands));
+    }
+    return leader;
+  }
+
+  private Stream<ReplicaStatus> streamLeaderStatuses() {
+    return replicas.values().stream()
+        .filter(PartitionReplica::isLeader)
+        .map(replica -> replica.getGroup().getStatus());
   }
 
   private PatientRead createPatientRead(

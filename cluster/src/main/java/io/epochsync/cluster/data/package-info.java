@@ -1,5 +1,5 @@
 /**
- * The data plane. {@link ShardDataPlane} assembles the subpackages for one shard. Other packages
- * use only {@link DataPlanes} and {@link DataPlaneConfig}.
+ * The data plane. {@link ShardDataPlane} assembles the subpackages for one shard. Other modules
+ * start at {@link DataPlanes}.
  */
 package io.epochsync.cluster.data;

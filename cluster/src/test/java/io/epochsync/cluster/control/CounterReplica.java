@@ -3,7 +3,7 @@ package io.epochsync.cluster.control;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.epochsync.cluster.DataPlane;
+import io.epochsync.cluster.spi.DataPlane;
 import io.epochsync.consensus.RaftGroup;
 import io.epochsync.consensus.ReplicatedStateMachine;
 import io.epochsync.core.store.CorruptStoreException;

@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochsync.cluster.api.RequestDeadline;
 import io.epochsync.cluster.data.fence.TestFences;
+import io.epochsync.core.access.AccessOperation;
+import io.epochsync.core.access.AccessRequest;
+import io.epochsync.core.access.Target;
 import io.epochsync.core.command.Authority;
 import io.epochsync.core.command.Command;
-import io.epochsync.core.directory.AccessOperation;
-import io.epochsync.core.directory.AccessRequest;
-import io.epochsync.core.directory.Target;
 import io.epochsync.core.model.Author;
 import io.epochsync.core.model.FeatureLevel;
 import io.epochsync.core.model.TeamRef;

@@ -3,10 +3,10 @@ package io.epochsync.cluster.control;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.epochsync.cluster.NodeRuntime;
 import io.epochsync.cluster.api.ClusterStatus;
 import io.epochsync.cluster.control.discovery.Discovery;
 import io.epochsync.cluster.control.state.StateCache;
+import io.epochsync.cluster.runtime.NodeRuntime;
 import io.epochsync.consensus.simulated.SimulatedMachine;
 import io.epochsync.core.store.InMemoryStoreProvider;
 import java.io.IOException;
@@ -20,7 +20,7 @@ class IdentityTest {
   @Test
   void copiesWithRestoreNameFormClusterOfTheirOwn() {
     cluster.assertFullyReplicated();
-    List<TestNode> copies = cluster.addCopies("drill");
+    List<TestNode> copies = cluster.addFanOut("drill");
     for (TestNode copy : copies) {
       copy.startProcess(false);
       copy.getClusterNode().declareRestore("drill");
@@ -43,7 +43,7 @@ class IdentityTest {
   @Test
   void copyStaysApartFromTheOriginalAfterItsRestoreNameIsRemoved() {
     cluster.assertFullyReplicated();
-    List<TestNode> copies = cluster.addCopies("drill");
+    List<TestNode> copies = cluster.addFanOut("drill");
     copies.forEach(copy -> copy.startProcess(false));
     copies.getFirst().getClusterNode().declareRestore("drill");
     cluster.runFor(30_000);

@@ -2,11 +2,11 @@ package io.epochsync.cluster.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochsync.cluster.NodeRuntime;
 import io.epochsync.cluster.api.AdminCall;
 import io.epochsync.cluster.api.ClusterStatus;
 import io.epochsync.cluster.api.ClusterStatus.Node;
 import io.epochsync.cluster.api.ClusterStatus.NodeMode;
+import io.epochsync.cluster.runtime.NodeRuntime;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochsync.cluster.api.Caller;
 import io.epochsync.cluster.api.SyncService;
+import io.epochsync.core.access.AccessOperation;
+import io.epochsync.core.access.AccessRequest;
+import io.epochsync.core.access.Target;
 import io.epochsync.core.command.Command;
-import io.epochsync.core.directory.AccessOperation;
-import io.epochsync.core.directory.AccessRequest;
-import io.epochsync.core.directory.Target;
 import io.epochsync.core.model.Lists;
 import io.epochsync.core.model.TeamRef;
 import io.epochsync.core.store.RowBatch;

@@ -3,10 +3,10 @@ package io.epochsync.cluster.control;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochsync.cluster.ClusterNodeConfig;
-import io.epochsync.cluster.ControlConfig;
 import io.epochsync.cluster.api.ClusterService;
 import io.epochsync.cluster.api.ClusterStatus;
+import io.epochsync.cluster.runtime.ClusterNodeConfig;
+import io.epochsync.cluster.runtime.ControlConfig;
 import io.epochsync.consensus.ConsensusConfig;
 import io.epochsync.consensus.RaftGroup;
 import io.epochsync.consensus.simulated.Scheduler;
@@ -62,7 +62,7 @@ final class TestCluster {
   }
 
   /** Adds a machine with a copy of the disk of each node. Their seeds are the new machines. */
-  List<TestNode> addCopies(String restoreName) {
+  List<TestNode> addFanOut(String restoreName) {
     List<TestNode> originals = getNodes();
     List<String> copySeeds =
         IntStream.range(nodes.size(), 2 * nodes.size()).mapToObj(TestCluster::getAddress).toList();

@@ -1,8 +1,8 @@
 package io.epochsync.core.audit;
 
-import io.epochsync.core.directory.AccessOperation;
-import io.epochsync.core.directory.AccessRequest;
-import io.epochsync.core.directory.Target;
+import io.epochsync.core.access.AccessOperation;
+import io.epochsync.core.access.AccessRequest;
+import io.epochsync.core.access.Target;
 import io.epochsync.core.model.Author;
 import io.epochsync.core.model.TeamRef;
 import io.epochsync.core.patient.HeldWrite;

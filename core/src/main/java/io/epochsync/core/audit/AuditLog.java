@@ -3,7 +3,7 @@ package io.epochsync.core.audit;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import io.epochsync.core.directory.Target;
+import io.epochsync.core.access.Target;
 import io.epochsync.core.model.FeatureLevel;
 import io.epochsync.core.model.Lists;
 import io.epochsync.core.model.RecordCodec;

@@ -1,6 +1,6 @@
 package io.epochsync.core.audit;
 
-import io.epochsync.core.directory.Target;
+import io.epochsync.core.access.Target;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;

@@ -1,9 +1,9 @@
 package io.epochsync.core.command;
 
-import io.epochsync.core.directory.AccessRequest;
+import io.epochsync.core.access.AccessRequest;
+import io.epochsync.core.access.Target;
 import io.epochsync.core.directory.Directory;
 import io.epochsync.core.directory.Purge;
-import io.epochsync.core.directory.Target;
 import io.epochsync.core.export.BackupCatalog;
 import io.epochsync.core.export.RestoreItem;
 import io.epochsync.core.message.HandoffKey;

@@ -1,6 +1,6 @@
 package io.epochsync.core.command;
 
-import io.epochsync.core.directory.PurgeFindings;
+import io.epochsync.core.access.PurgeFindings;
 import io.epochsync.core.patient.HeldTotals;
 
 /**

@@ -1,6 +1,5 @@
 package io.epochsync.core.cursor;
 
-import io.epochsync.core.partition.Timeline;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -55,7 +54,7 @@ public record Cursor(
   public record PartialState(
       String patient, long admissionEpoch, long version, String afterRecord, long readVersion) {}
 
-  Cursor withPartialState(PartialState state) {
+  public Cursor withPartialState(PartialState state) {
     return new Cursor(
         timeline,
         membershipEpoch,

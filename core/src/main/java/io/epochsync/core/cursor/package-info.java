@@ -1,2 +1,2 @@
-/** Cursors, and the planning of the page that follows one. Start at {@link PagePlanner}. */
+/** Cursors, and the timeline that tells whether a cursor belongs to the current history. */
 package io.epochsync.core.cursor;

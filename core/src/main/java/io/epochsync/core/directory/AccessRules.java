@@ -1,5 +1,9 @@
 package io.epochsync.core.directory;
 
+import io.epochsync.core.access.AccessOperation;
+import io.epochsync.core.access.AccessOutcome;
+import io.epochsync.core.access.AccessRequest;
+import io.epochsync.core.access.AccessResult;
 import io.epochsync.core.message.Message;
 import io.epochsync.core.message.MessageSender;
 import io.epochsync.core.model.FeatureLevel;

@@ -1,5 +1,8 @@
 package io.epochsync.core.directory;
 
+import io.epochsync.core.access.AccessOperation;
+import io.epochsync.core.access.AccessRequest;
+import io.epochsync.core.access.AccessResult;
 import io.epochsync.core.model.FeatureLevel;
 import io.epochsync.core.model.Lists;
 import io.epochsync.core.model.RecordCodec;

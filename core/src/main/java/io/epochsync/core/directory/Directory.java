@@ -1,5 +1,11 @@
 package io.epochsync.core.directory;
 
+import io.epochsync.core.access.AccessOperation;
+import io.epochsync.core.access.AccessOutcome;
+import io.epochsync.core.access.AccessRequest;
+import io.epochsync.core.access.AccessResult;
+import io.epochsync.core.access.PurgeFindings;
+import io.epochsync.core.access.Target;
 import io.epochsync.core.audit.AuditEvent;
 import io.epochsync.core.audit.AuditLog;
 import io.epochsync.core.message.Message;
@@ -307,7 +313,7 @@ public final class Directory {
     DirectoryEntry entry = getOrCreateEntry(target);
     if (entry.queue.stream().noneMatch(queued -> queued.id() == request.id())) {
       entry.queue = Lists.append(entry.queue, request);
-      advance(entry, timeMillis);
+      runQueue(entry, timeMillis);
     }
   }
 
@@ -363,7 +369,7 @@ public final class Directory {
     }
     entry.progress =
         new Progress(progress.outcome(), awaitedReports, pendingHome, progress.fencePartitions());
-    advance(entry, timeMillis);
+    runQueue(entry, timeMillis);
   }
 
   /** Finishes a request whose fences the leader has awaited. Does nothing if it has finished. */
@@ -372,12 +378,12 @@ public final class Directory {
       changes.getNextCheckpoint().deleteRow(createFenceKey(fence.target));
       DirectoryEntry entry = Objects.requireNonNull(findEntry(fence.target));
       entry.progress = Progress.finish(Objects.requireNonNull(entry.progress).outcome());
-      advance(entry, timeMillis);
+      runQueue(entry, timeMillis);
     }
   }
 
   /** Runs the queue of {@code entry} until it is empty or its head has to wait. */
-  private void advance(DirectoryEntry entry, long timeMillis) {
+  private void runQueue(DirectoryEntry entry, long timeMillis) {
     entry.markDirty();
     while (!entry.queue.isEmpty()) {
       Progress progress = entry.progress == null ? startHead(entry, timeMillis) : entry.progress;

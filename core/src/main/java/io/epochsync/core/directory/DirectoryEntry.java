@@ -1,5 +1,10 @@
 package io.epochsync.core.directory;
 
+import io.epochsync.core.access.AccessOperation;
+import io.epochsync.core.access.AccessRequest;
+import io.epochsync.core.access.AccessResult;
+import io.epochsync.core.access.PurgeFindings;
+import io.epochsync.core.access.Target;
 import io.epochsync.core.model.RecordCodec;
 import io.epochsync.core.model.TeamRef;
 import io.epochsync.core.store.Checkpoint;

@@ -1,5 +1,6 @@
 package io.epochsync.core.directory;
 
+import io.epochsync.core.access.AccessOutcome;
 import io.epochsync.core.model.TeamRef;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -2,6 +2,8 @@ package io.epochsync.core.directory;
 
 import static java.util.Objects.requireNonNull;
 
+import io.epochsync.core.access.AccessOperation;
+import io.epochsync.core.access.AccessResult;
 import io.epochsync.core.model.RecordCodec;
 import io.epochsync.core.store.CachedStore;
 import io.epochsync.core.store.Checkpoint;

@@ -1,7 +1,7 @@
 package io.epochsync.core.message;
 
-import io.epochsync.core.directory.PurgeFindings;
-import io.epochsync.core.directory.Target;
+import io.epochsync.core.access.PurgeFindings;
+import io.epochsync.core.access.Target;
 import io.epochsync.core.model.RecordCodec;
 import io.epochsync.core.patient.Assignment;
 import io.epochsync.core.patient.CopySummary;

@@ -1,13 +1,12 @@
 package io.epochsync.core.partition;
 
+import io.epochsync.core.access.AccessRequest;
+import io.epochsync.core.access.Target;
 import io.epochsync.core.command.Command;
 import io.epochsync.core.command.DecidedWrites;
 import io.epochsync.core.cursor.Cursor;
-import io.epochsync.core.directory.AccessRequest;
-import io.epochsync.core.directory.Target;
 import io.epochsync.core.export.RestoreItem;
 import io.epochsync.core.message.Message;
-import io.epochsync.core.migration.LegacyReview;
 import io.epochsync.core.model.FeatureLevel;
 import io.epochsync.core.patient.Assignment;
 import io.epochsync.core.patient.PatientCopy;

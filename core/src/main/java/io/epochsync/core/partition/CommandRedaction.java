@@ -1,10 +1,10 @@
 package io.epochsync.core.partition;
 
+import io.epochsync.core.access.AccessOperation;
+import io.epochsync.core.access.AccessRequest;
+import io.epochsync.core.access.Target;
 import io.epochsync.core.command.Authority;
 import io.epochsync.core.command.Command;
-import io.epochsync.core.directory.AccessOperation;
-import io.epochsync.core.directory.AccessRequest;
-import io.epochsync.core.directory.Target;
 import io.epochsync.core.model.Hashes;
 import io.epochsync.core.patient.HeldWrite;
 import io.epochsync.core.patient.IdempotencyKeys;

@@ -1,7 +1,7 @@
 package io.epochsync.core.partition;
 
+import io.epochsync.core.access.Target;
 import io.epochsync.core.command.PurgeDecision;
-import io.epochsync.core.directory.Target;
 import io.epochsync.core.export.ExportEvent;
 import io.epochsync.core.message.HandoffKey;
 import io.epochsync.core.message.Message;

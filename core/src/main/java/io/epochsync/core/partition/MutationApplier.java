@@ -10,7 +10,6 @@ import io.epochsync.core.command.WriteOutcome;
 import io.epochsync.core.cursor.Cursor;
 import io.epochsync.core.message.Outbox;
 import io.epochsync.core.message.OutboxPosition;
-import io.epochsync.core.migration.LegacyReview;
 import io.epochsync.core.model.Author;
 import io.epochsync.core.model.TeamRef;
 import io.epochsync.core.patient.EncodedChange;

@@ -1,5 +1,6 @@
 package io.epochsync.core.partition;
 
+import io.epochsync.core.access.AccessOperation;
 import io.epochsync.core.audit.AuditEvent;
 import io.epochsync.core.audit.AuditLog;
 import io.epochsync.core.command.Command;
@@ -8,7 +9,7 @@ import io.epochsync.core.command.LogEntry;
 import io.epochsync.core.command.Precondition;
 import io.epochsync.core.command.PurgeDecision;
 import io.epochsync.core.cursor.Cursor;
-import io.epochsync.core.directory.AccessOperation;
+import io.epochsync.core.cursor.Timeline;
 import io.epochsync.core.directory.CallLedger;
 import io.epochsync.core.directory.Directory;
 import io.epochsync.core.export.BackupCatalog;
@@ -361,7 +362,7 @@ public final class Partition {
       case Command.Deliver deliver ->
           PurgeDecider.decideDelivery(this, deliver, prefetcher.purges(), prefetch);
       case Command.SubmitCall call -> {
-        addImportCopies(call.submit(), reservation);
+        addImportFanOut(call.submit(), reservation);
         yield call;
       }
       default -> redacted;
@@ -369,10 +370,10 @@ public final class Partition {
   }
 
   /** The directory entry of the target must be loaded. */
-  private void addImportCopies(Command.Submit submit, Reservation reservation) {
+  private void addImportFanOut(Command.Submit submit, Reservation reservation) {
     if (submit.request().operation() instanceof AccessOperation.CreatePatient creation
         && directory.findPatient(submit.target().id()) == null) {
-      reservation.addCopies(
+      reservation.addFanOut(
           creation.teams().stream().distinct().skip(1).toList(), creation.image().length);
     }
   }

@@ -1,11 +1,11 @@
 package io.epochsync.core.partition;
 
+import io.epochsync.core.access.PurgeFindings;
 import io.epochsync.core.command.Command;
 import io.epochsync.core.command.PurgeDecision;
-import io.epochsync.core.directory.PurgeFindings;
 import io.epochsync.core.message.Message;
 import io.epochsync.core.model.Hashes;
-import io.epochsync.core.patient.ContentExport;
+import io.epochsync.core.patient.HandoffContent;
 import io.epochsync.core.patient.HeldMutation;
 import io.epochsync.core.patient.HeldTotals;
 import io.epochsync.core.patient.HeldWrite;
@@ -45,7 +45,7 @@ public final class PurgeDecider {
         continue;
       }
       boolean isFirst = byteCount == 0;
-      byteCount += ContentExport.estimateBytes(copy);
+      byteCount += HandoffContent.estimateBytes(copy);
       if (!isFirst && byteCount > MAX_PREFETCH_BYTES) {
         break;
       }

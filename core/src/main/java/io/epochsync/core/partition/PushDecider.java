@@ -266,7 +266,7 @@ final class PushDecider {
           reservation.addPendingEntry(view, entry, candidate.hashed);
         }
         if (decision instanceof Decision.Apply) {
-          reservation.addCopies(copy.getMirrors(), candidate.mutation.operations().getByteCount());
+          reservation.addFanOut(copy.getMirrors(), candidate.mutation.operations().getByteCount());
         }
       }
     }

@@ -21,7 +21,7 @@ public final class Reservation {
   private final HoldQuota quota;
   private final List<PendingEntry> entries = new ArrayList<>(0);
   private final List<Hold> holds = new ArrayList<>(0);
-  private final List<Copies> copies = new ArrayList<>(0);
+  private final List<FanOut> copies = new ArrayList<>(0);
 
   private record PendingEntry(WriteView view, long precedingCount) {}
 
@@ -52,13 +52,13 @@ public final class Reservation {
     }
   }
 
-  public List<Copies> getCopies() {
+  public List<FanOut> getFanOuts() {
     return copies;
   }
 
-  void addCopies(List<TeamRef> teams, long byteCount) {
+  void addFanOut(List<TeamRef> teams, long byteCount) {
     if (!teams.isEmpty() && byteCount > 0) {
-      copies.add(new Copies(teams, byteCount));
+      copies.add(new FanOut(teams, byteCount));
     }
   }
 

@@ -1,11 +1,11 @@
 package io.epochsync.core.partition;
 
+import io.epochsync.core.access.AccessOperation;
+import io.epochsync.core.access.AccessRequest;
+import io.epochsync.core.access.Target;
 import io.epochsync.core.audit.AuditEvent;
 import io.epochsync.core.command.ReviewStep;
-import io.epochsync.core.directory.AccessOperation;
-import io.epochsync.core.directory.AccessRequest;
 import io.epochsync.core.directory.PatientEntry;
-import io.epochsync.core.directory.Target;
 import io.epochsync.core.model.FeatureLevel;
 import io.epochsync.core.model.Hashes;
 import io.epochsync.core.model.TeamRef;

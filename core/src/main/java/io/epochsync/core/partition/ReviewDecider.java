@@ -90,7 +90,7 @@ public final class ReviewDecider {
             decider.countRemainingWrites(true),
             decider.listOutcomes(review.keys(), review.action().isCopy()));
     // Nothing can miss from here on, so a repeated attempt adds the copies once.
-    reservation.addCopies(home.getMirrors(), StoredReleases.countBytes(decider.steps));
+    reservation.addFanOut(home.getMirrors(), StoredReleases.countBytes(decider.steps));
     return decided;
   }
 

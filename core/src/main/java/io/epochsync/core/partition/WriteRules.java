@@ -2,7 +2,6 @@ package io.epochsync.core.partition;
 
 import io.epochsync.core.command.Authority;
 import io.epochsync.core.command.Decision;
-import io.epochsync.core.migration.LegacyWriteRules;
 import io.epochsync.core.model.Author;
 import io.epochsync.core.model.Hashes;
 import io.epochsync.core.patient.Basis;

@@ -201,21 +201,23 @@ public record ContentSnapshot(
   }
 
   /** Passes the rows of a fold to {@code sink} in key order, and returns their header. */
-  PatientContent.@Nullable Header exportFoldedRows(
+  PatientContent.@Nullable Header readFoldedRows(
       Store store,
       PatientImage.Scope scope,
       long keyHorizonMillis,
       BiConsumer<byte[], byte[]> sink) {
     return readImage(
-        store, scope, image -> exportImage(store, image, image.entryCount, keyHorizonMillis, sink));
+        store,
+        scope,
+        image -> writeImageRows(store, image, image.entryCount, keyHorizonMillis, sink));
   }
 
   /**
-   * As {@link #exportFoldedRows}, for an {@code image} that can have later entries.
+   * As {@link #readFoldedRows}, for an {@code image} that can have later entries.
    *
    * @param foldId determines the IDs of new pages, and must differ between different contents
    */
-  PatientContent.Header exportImage(
+  PatientContent.Header writeImageRows(
       Store store,
       PatientImage image,
       long foldId,
@@ -233,8 +235,8 @@ public record ContentSnapshot(
         contentId(), image.entryCount, 0, 0, image.getRecords().getBytesBound());
   }
 
-  /** As {@link #exportFoldedRows}, but passes the stored rows without decoding them. */
-  PatientContent.@Nullable Header exportStoredRows(
+  /** As {@link #readFoldedRows}, but passes the stored rows without decoding them. */
+  PatientContent.@Nullable Header readStoredRows(
       Store store, PatientContent.Header header, BiConsumer<byte[], byte[]> sink) {
     NavigableMap<byte[], byte[]> exported = new TreeMap<>(Arrays::compareUnsigned);
     if (unstoredImage != null) {

@@ -23,7 +23,7 @@ public record DetachedPatient(
 
   /** Returns work for any thread that reads {@code home}, or returns null once it is deleted. */
   public static Function<Store, @Nullable DetachedPatient> captureHome(PatientCopy home) {
-    ContentExport export = new ContentExport(home, PatientCopy.Role.HOME);
+    HandoffContent export = new HandoffContent(home, PatientCopy.Role.HOME);
     long keyHorizonMillis = home.getKeyHorizonMillis();
     List<String> purgedRecords = List.copyOf(home.getPurgedRecords());
     return store -> {
@@ -118,7 +118,7 @@ public record DetachedPatient(
       ContentChunk.Splitter splitter =
           new ContentChunk.Splitter(MAX_CHUNK_BYTES, snapshot.hashes());
       return splitter.createChunks(
-          snapshot.exportImage(
+          snapshot.writeImageRows(
               new EmptyStore(), image, foldId, keyHorizonMillis, splitter::addRow));
     }
   }

@@ -29,8 +29,8 @@ final class EmptyStore implements Store {
   }
 
   @Override
-  public Export openExport() {
-    throw new UnsupportedOperationException("an empty store has no export");
+  public Snapshot openSnapshot() {
+    throw new UnsupportedOperationException("an empty store has no snapshot");
   }
 
   @Override

@@ -308,7 +308,7 @@ public final class PatientContent {
             checkpoint,
             snapshot,
             copy.getKeyHorizonMillis(),
-            ContentExport.estimateBytes(copy) + storedJournalBytes);
+            HandoffContent.estimateBytes(copy) + storedJournalBytes);
     long capturedBound = recordBytesBound;
     hasPurgedData = false;
     storedRowCount = 0;

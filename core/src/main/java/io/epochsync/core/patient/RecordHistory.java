@@ -117,13 +117,13 @@ public final class RecordHistory {
    * also covers the fields that it sets.
    */
   boolean stampOperation(JournalEntry entry, Operation.Kind kind, boolean wasLive) {
-    recordStamp = recordStamp.advance(entry);
+    recordStamp = recordStamp.applyEntry(entry);
     if (kind == Operation.Kind.DELETE && wasLive) {
       // The fields of a deleted record have no value that a later write could replace.
       deletionVersion = entry.version();
       replaceFieldStamps(Stamp.NONE, false);
     } else if (kind == Operation.Kind.CREATE && !wasLive && fieldStampCount == 0) {
-      replaceFieldStamps(Stamp.NONE.advance(entry), false);
+      replaceFieldStamps(Stamp.NONE.applyEntry(entry), false);
       return true;
     }
     return false;

@@ -116,7 +116,7 @@ public final class RecordState {
         long fieldHash = HashedOperations.hashField(hashes, recordHash, operations, scanner);
         stamps.putFieldStamp(
             fieldHash,
-            stamps.getFieldStamp(fieldHash, wasSet).advance(entry),
+            stamps.getFieldStamp(fieldHash, wasSet).applyEntry(entry),
             HashedOperations.hashValue(hashes, operations, scanner));
       }
     }

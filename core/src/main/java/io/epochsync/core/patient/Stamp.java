@@ -32,7 +32,7 @@ public record Stamp(long authorHash, long version, long otherVersion) {
   }
 
   /** Returns the stamp after a change by {@code entry}. */
-  Stamp advance(JournalEntry entry) {
+  Stamp applyEntry(JournalEntry entry) {
     return new Stamp(entry.authorHash(), entry.version(), getForeignVersion(entry.authorHash()));
   }
 

@@ -1,8 +1,8 @@
 package io.epochsync.core.recovery;
 
+import io.epochsync.core.cursor.Timeline;
 import io.epochsync.core.model.RecordCodec;
 import io.epochsync.core.partition.Partition;
-import io.epochsync.core.partition.Timeline;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ByteReader;
 import io.epochsync.protocol.ByteWriter;

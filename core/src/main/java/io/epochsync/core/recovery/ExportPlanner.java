@@ -10,8 +10,8 @@ import io.epochsync.core.export.ExportRecord;
 import io.epochsync.core.model.TeamRef;
 import io.epochsync.core.partition.Partition;
 import io.epochsync.core.patient.Assignment;
-import io.epochsync.core.patient.ContentExport;
 import io.epochsync.core.patient.DetachedPatient;
+import io.epochsync.core.patient.HandoffContent;
 import io.epochsync.core.patient.PatientCopy;
 import io.epochsync.core.store.Store;
 import io.epochsync.core.team.Team;
@@ -47,7 +47,7 @@ public record ExportPlanner(Partition state, ExportCursor cursor, int maxBytes, 
   public static Plan planPatient(PatientCopy home, Assignment assignment) {
     Function<Store, Stream<ExportRecord>> reader = captureState(home, assignment);
     return new Plan(
-        ContentExport.estimateBytes(home),
+        HandoffContent.estimateBytes(home),
         store -> new ExportPage(reader.apply(store).toList(), null, true, null));
   }
 
@@ -115,7 +115,7 @@ public record ExportPlanner(Partition state, ExportCursor cursor, int maxBytes, 
       lastPatient = copy.getPatient();
       if (copy.getRole() != PatientCopy.Role.MIRROR) {
         homes.add(copy);
-        byteCount += ContentExport.estimateBytes(copy);
+        byteCount += HandoffContent.estimateBytes(copy);
       }
     }
     // The successor of a name sorts before every later name.

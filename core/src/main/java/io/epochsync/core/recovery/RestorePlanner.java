@@ -2,12 +2,12 @@ package io.epochsync.core.recovery;
 
 import static java.util.Objects.requireNonNull;
 
+import io.epochsync.core.access.Target;
 import io.epochsync.core.audit.AuditEvent;
 import io.epochsync.core.audit.AuditOrder;
 import io.epochsync.core.directory.Directory;
 import io.epochsync.core.directory.PatientEntry;
 import io.epochsync.core.directory.Purge;
-import io.epochsync.core.directory.Target;
 import io.epochsync.core.directory.UserEntry;
 import io.epochsync.core.export.BackupCatalog;
 import io.epochsync.core.export.ExportEvent;

@@ -7,7 +7,7 @@ import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Builds and parses the chunks of a {@link Store.Export}. A chunk has either whole rows, or one
+ * Builds and parses the chunks of a {@link Store.Snapshot}. A chunk has either whole rows, or one
  * fragment of a large row. Not thread-safe.
  */
 public final class RowChunk {
@@ -20,7 +20,7 @@ public final class RowChunk {
   private byte @Nullable [] largeValue;
   private int largeOffset;
 
-  /** Joins the fragments in the chunks of one export. */
+  /** Joins the fragments in the chunks of one snapshot. */
   public static final class Reader {
     private byte[] value = {};
     private int offset;

@@ -16,7 +16,7 @@ public interface Store {
    * #readChunk} throws {@link IllegalStateException} once those pass the store's limit, or an
    * import commits.
    */
-  interface Export extends AutoCloseable {
+  interface Snapshot extends AutoCloseable {
     /** Returns the next {@link RowChunk} of about 1 MiB, or an empty array after the last row. */
     byte[] readChunk();
 
@@ -24,7 +24,7 @@ public interface Store {
     void close();
   }
 
-  /** Receives the chunks of an {@link Export}, which stay invisible until {@link #commit}. */
+  /** Receives the chunks of a {@link Snapshot}, which stay invisible until {@link #commit}. */
   interface Import {
     void writeChunk(byte[] chunk);
 
@@ -54,7 +54,7 @@ public interface Store {
    */
   Runnable prepareErasure();
 
-  Export openExport();
+  Snapshot openSnapshot();
 
   Import beginImport();
 }

@@ -1,9 +1,6 @@
 package io.epochsync.core.team;
 
-import io.epochsync.core.cursor.Cursor;
-import io.epochsync.core.cursor.StartPosition;
 import io.epochsync.core.model.Author;
-import io.epochsync.core.partition.Partition;
 import io.epochsync.protocol.Tag;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +29,7 @@ public record DeviceSync(
   public record Sender(
       Author reader, @Nullable String store, @Nullable String client, boolean isErasurePending) {
     /** A client that names no store may keep removed text, as those of 0.1.0 and 0.2.0 do. */
-    boolean promisesErasure() {
+    public boolean promisesErasure() {
       return store != null && !isErasurePending;
     }
   }
@@ -57,32 +54,6 @@ public record DeviceSync(
      */
     @Tag(4)
     REMOVAL_CONFIRMED
-  }
-
-  /**
-   * Describes a pull of {@code team} from {@code position}, on a replica that is current. Returns
-   * null if the pull proves neither that the store has a copy nor that it has erased one.
-   */
-  public static @Nullable DeviceSync ofPull(
-      Partition partition, Team team, Sender sender, StartPosition position, long timeMillis) {
-    Kind kind = Kind.CONFIRMED;
-    long epoch = 0;
-    if (team.findDenial(sender.reader) != null && !(position instanceof StartPosition.At)) {
-      if (position.hasCursor() || !sender.promisesErasure()) {
-        return null;
-      }
-      kind = Kind.REMOVAL_CONFIRMED;
-      epoch = team.getMembershipEpoch();
-    } else if (!position.hasCursor() && !sender.isErasurePending) {
-      kind = Kind.STARTED;
-      epoch = team.getAccessEpoch();
-    } else if (position instanceof StartPosition.At(Cursor cursor)
-        && sender.promisesErasure()
-        && partition.hasInHistory(cursor)) {
-      epoch = cursor.accessEpoch();
-    }
-    return new DeviceSync(
-        team.getName(), sender.reader, kind, epoch, timeMillis, sender.store, sender.client);
   }
 
   /** Returns its position in the registry. A space sorts before every character of an ID. */

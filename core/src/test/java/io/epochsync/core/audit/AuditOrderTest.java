@@ -2,7 +2,7 @@ package io.epochsync.core.audit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochsync.core.directory.Target;
+import io.epochsync.core.access.Target;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

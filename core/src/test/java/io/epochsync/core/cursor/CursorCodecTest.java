@@ -2,7 +2,6 @@ package io.epochsync.core.cursor;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochsync.core.partition.Timeline;
 import io.epochsync.protocol.Limits;
 import java.util.Arrays;
 import java.util.Base64;

@@ -8,7 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochsync.core.command.Command;
 import io.epochsync.core.model.Author;
-import io.epochsync.core.partition.Timeline;
+import io.epochsync.core.page.PageScope;
 import io.epochsync.core.testing.TestCluster;
 import io.epochsync.core.testing.TestReader;
 import io.epochsync.core.testing.TestReplica;

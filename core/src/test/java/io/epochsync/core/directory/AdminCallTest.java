@@ -5,10 +5,15 @@ import static io.epochsync.core.testing.TestCluster.NURSE;
 import static io.epochsync.core.testing.TestCluster.SOUTH;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochsync.core.access.AccessOperation;
+import io.epochsync.core.access.AccessOutcome;
+import io.epochsync.core.access.AccessOutcome.Status;
+import io.epochsync.core.access.AccessRequest;
+import io.epochsync.core.access.AccessResult;
+import io.epochsync.core.access.Target;
 import io.epochsync.core.command.Authority;
 import io.epochsync.core.command.Command;
 import io.epochsync.core.command.LogEntry;
-import io.epochsync.core.directory.AccessOutcome.Status;
 import io.epochsync.core.model.FeatureLevel;
 import io.epochsync.core.model.TeamRef;
 import io.epochsync.core.partition.Partition;

@@ -4,6 +4,8 @@ import static io.epochsync.core.testing.TestCluster.NORTH;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.epochsync.core.access.AccessOperation;
+import io.epochsync.core.access.Target;
 import io.epochsync.core.command.Command;
 import io.epochsync.core.store.ObservedStore;
 import io.epochsync.core.store.Store;

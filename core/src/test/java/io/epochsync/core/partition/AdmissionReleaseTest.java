@@ -4,9 +4,9 @@ import static io.epochsync.core.testing.TestCluster.NORTH;
 import static io.epochsync.core.testing.TestCluster.NURSE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochsync.core.access.AccessOperation;
+import io.epochsync.core.access.Target;
 import io.epochsync.core.command.Authority;
-import io.epochsync.core.directory.AccessOperation;
-import io.epochsync.core.directory.Target;
 import io.epochsync.core.model.TeamRef;
 import io.epochsync.core.testing.TestCluster;
 import io.epochsync.core.testing.TestReader;

@@ -6,12 +6,12 @@ import static io.epochsync.core.testing.TestCluster.SOUTH;
 import static io.epochsync.core.testing.TestCluster.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochsync.core.access.AccessOperation;
+import io.epochsync.core.access.Target;
 import io.epochsync.core.command.Authority;
 import io.epochsync.core.command.Command;
 import io.epochsync.core.command.CommandResult;
 import io.epochsync.core.command.WriteOutcome;
-import io.epochsync.core.directory.AccessOperation;
-import io.epochsync.core.directory.Target;
 import io.epochsync.core.message.Outbox;
 import io.epochsync.core.model.Author;
 import io.epochsync.core.model.TeamRef;

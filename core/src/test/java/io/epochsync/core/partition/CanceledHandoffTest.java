@@ -8,12 +8,12 @@ import static io.epochsync.core.testing.TestCluster.SOUTH;
 import static io.epochsync.core.testing.TestCluster.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochsync.core.access.AccessOperation;
+import io.epochsync.core.access.AccessOutcome;
+import io.epochsync.core.access.Target;
 import io.epochsync.core.command.Command;
-import io.epochsync.core.directory.AccessOperation;
-import io.epochsync.core.directory.AccessOutcome;
 import io.epochsync.core.directory.PatientEntry;
 import io.epochsync.core.directory.Purge;
-import io.epochsync.core.directory.Target;
 import io.epochsync.core.model.TeamRef;
 import io.epochsync.core.patient.Handoff;
 import io.epochsync.core.patient.PatientCopy;

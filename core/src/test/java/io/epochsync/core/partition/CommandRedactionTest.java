@@ -7,14 +7,14 @@ import static io.epochsync.core.testing.TestCluster.NURSE;
 import static io.epochsync.core.testing.TestCluster.SOUTH;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochsync.core.access.AccessOperation;
+import io.epochsync.core.access.AccessOutcome;
+import io.epochsync.core.access.AccessRequest;
+import io.epochsync.core.access.Target;
 import io.epochsync.core.command.Authority;
 import io.epochsync.core.command.Command;
 import io.epochsync.core.command.CommandResult;
 import io.epochsync.core.command.WriteOutcome;
-import io.epochsync.core.directory.AccessOperation;
-import io.epochsync.core.directory.AccessOutcome;
-import io.epochsync.core.directory.AccessRequest;
-import io.epochsync.core.directory.Target;
 import io.epochsync.core.model.TeamRef;
 import io.epochsync.core.patient.PatientImage;
 import io.epochsync.core.testing.MarkerScanner;

@@ -7,9 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochsync.core.command.Command;
 import io.epochsync.core.cursor.Cursor;
+import io.epochsync.core.cursor.Timeline;
+import io.epochsync.core.cursor.VersionSearch;
 import io.epochsync.core.model.TeamRef;
 import io.epochsync.core.team.Feed;
-import io.epochsync.core.team.VersionSearch;
 import io.epochsync.core.testing.TestCluster;
 import io.epochsync.core.testing.TestReader;
 import io.epochsync.core.testing.TestReplica;

@@ -6,16 +6,16 @@ import static io.epochsync.core.testing.TestCluster.NURSE;
 import static io.epochsync.core.testing.TestCluster.SOUTH;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochsync.core.access.AccessOperation;
+import io.epochsync.core.access.Target;
 import io.epochsync.core.command.Authority;
 import io.epochsync.core.command.Command;
 import io.epochsync.core.command.CommandResult;
 import io.epochsync.core.command.WriteOutcome;
-import io.epochsync.core.directory.AccessOperation;
-import io.epochsync.core.directory.Target;
 import io.epochsync.core.message.HandoffKey;
 import io.epochsync.core.model.TeamRef;
-import io.epochsync.core.patient.ContentExport;
 import io.epochsync.core.patient.Handoff;
+import io.epochsync.core.patient.HandoffContent;
 import io.epochsync.core.store.Table;
 import io.epochsync.core.testing.MarkerScanner;
 import io.epochsync.core.testing.TestCluster;
@@ -127,7 +127,7 @@ final class HandoffTest {
     OutgoingHandoffs handoffs = source.getPartition().getOutgoingHandoffs();
     Handoff.Plan plan = handoffs.listHandoffs().getFirst().getPlan();
     HandoffKey key = new HandoffKey(NORTH.partition(), plan.id(), SOUTH.name());
-    return new ContentExport(
+    return new HandoffContent(
             handoffs.findSourceCopy(plan.id()), plan.recipients().getFirst().role())
         .readChunks(source.getStore(), chunkBytes).stream()
             .map(chunk -> new Command.StageChunk(key, chunk))

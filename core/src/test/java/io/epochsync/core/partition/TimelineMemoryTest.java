@@ -2,6 +2,7 @@ package io.epochsync.core.partition;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochsync.core.cursor.Timeline;
 import io.epochsync.core.store.ChangeTracker;
 import io.epochsync.core.team.Team;
 import io.epochsync.core.testing.TestCluster;

@@ -8,9 +8,9 @@ import static io.epochsync.core.testing.TestCluster.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.epochsync.core.access.AccessOperation;
+import io.epochsync.core.access.Target;
 import io.epochsync.core.command.Command;
-import io.epochsync.core.directory.AccessOperation;
-import io.epochsync.core.directory.Target;
 import io.epochsync.core.export.ExportBlocks;
 import io.epochsync.core.export.ExportEvent;
 import io.epochsync.core.export.ExportRecord;

@@ -2,8 +2,8 @@ package io.epochsync.core.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochsync.core.access.Target;
 import io.epochsync.core.audit.AuditEvent;
-import io.epochsync.core.directory.Target;
 import io.epochsync.core.export.ExportEvent;
 import io.epochsync.core.export.ExportRecord;
 import io.epochsync.core.model.Author;

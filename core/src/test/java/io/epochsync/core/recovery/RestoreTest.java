@@ -8,13 +8,13 @@ import static io.epochsync.core.testing.TestCluster.SOUTH;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.epochsync.core.access.AccessOperation;
+import io.epochsync.core.access.AccessOutcome;
+import io.epochsync.core.access.Target;
 import io.epochsync.core.command.Command;
-import io.epochsync.core.directory.AccessOperation;
-import io.epochsync.core.directory.AccessOutcome;
 import io.epochsync.core.directory.PatientEntry;
 import io.epochsync.core.directory.Purge;
 import io.epochsync.core.directory.PurgeLedger;
-import io.epochsync.core.directory.Target;
 import io.epochsync.core.export.BackupCatalog;
 import io.epochsync.core.export.ExportEvent;
 import io.epochsync.core.export.ExportRecord;

@@ -90,11 +90,11 @@ public final class InMemoryStore implements Store {
   }
 
   @Override
-  public synchronized Export openExport() {
+  public synchronized Snapshot openSnapshot() {
     checkOpen();
     var exportedRows = rows;
     var remainingRows = new TreeMap<>(rows).entrySet().iterator();
-    return new Export() {
+    return new Snapshot() {
       private final RowChunk chunk = new RowChunk();
 
       @Override
@@ -102,7 +102,7 @@ public final class InMemoryStore implements Store {
         synchronized (InMemoryStore.this) {
           checkOpen();
           if (rows != exportedRows) {
-            throw new IllegalStateException("the export has ended: an import replaced the rows");
+            throw new IllegalStateException("the snapshot has ended: an import replaced the rows");
           }
         }
         while (remainingRows.hasNext() && !chunk.isFull()) {

@@ -34,8 +34,8 @@ public record ObservedStore(Store rows, Runnable scanListener, Consumer<RowBatch
   }
 
   @Override
-  public Export openExport() {
-    return rows.openExport();
+  public Snapshot openSnapshot() {
+    return rows.openSnapshot();
   }
 
   @Override

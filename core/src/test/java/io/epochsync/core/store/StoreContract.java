@@ -139,7 +139,7 @@ public abstract class StoreContract {
     writeRows(store, "a", "deleted-value", "b", "overwritten-value", "c", "current-value");
     store.sync();
     writeRows(store, "a", null, "b", "new-value");
-    try (var _ = provider.openStore(2).openExport()) {
+    try (var _ = provider.openStore(2).openSnapshot()) {
       assertThat(isOnDisk("deleted-value")).isTrue();
       assertThat(isOnDisk("overwritten-value")).isTrue();
       store.prepareErasure().run();
@@ -180,12 +180,12 @@ public abstract class StoreContract {
     Store destination = provider.openStore(2);
     Store.Import rowImport = destination.beginImport();
     int chunkCount = 0;
-    try (Store.Export export = store.openExport()) {
+    try (Store.Snapshot snapshot = store.openSnapshot()) {
       byte[] chunk;
       do {
         writeRandomRows(random, 150);
         store.prepareErasure().run();
-        chunk = export.readChunk();
+        chunk = snapshot.readChunk();
         assertThat(chunk.length).isLessThan(1_200_000);
         rowImport.writeChunk(chunk);
         chunkCount++;
@@ -201,9 +201,9 @@ public abstract class StoreContract {
     writeRows(store, "a", "1", "b", "0123456".repeat(500_000), "c", "x".repeat(2 << 20), "d", "2");
     Map<String, String> expected = readRows(store);
     Store.Import rowImport = provider.openStore(2).beginImport();
-    try (Store.Export export = store.openExport()) {
+    try (Store.Snapshot snapshot = store.openSnapshot()) {
       writeRows(store, "c", null);
-      for (byte[] chunk = export.readChunk(); chunk.length > 0; chunk = export.readChunk()) {
+      for (byte[] chunk = snapshot.readChunk(); chunk.length > 0; chunk = snapshot.readChunk()) {
         assertThat(chunk.length).isLessThan(1_200_000);
         rowImport.writeChunk(chunk);
         writeRows(store, "b", "overwritten");
@@ -228,12 +228,12 @@ public abstract class StoreContract {
   void importIsInvisibleUntilItsCommitAndThenDurable() {
     writeRows(store, "old", "replaced-value");
     Store.Import rowImport = beginImport("new", "2");
-    Store.Export export = store.openExport();
+    Store.Snapshot snapshot = store.openSnapshot();
     assertThat(readRows(store)).containsOnlyKeys("old");
     rowImport.commit();
     rowImport.abort();
     assertThat(readRows(store)).containsOnlyKeys("new");
-    assertThatIllegalStateException().isThrownBy(export::readChunk);
+    assertThatIllegalStateException().isThrownBy(snapshot::readChunk);
     assertThatIllegalStateException().isThrownBy(rowImport::commit);
     crashAndRestart();
     assertThat(readRows(store)).containsOnlyKeys("new");

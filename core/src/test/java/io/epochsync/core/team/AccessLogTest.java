@@ -5,8 +5,8 @@ import static io.epochsync.core.testing.TestCluster.SOUTH;
 import static io.epochsync.core.testing.TestReader.describeEvents;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochsync.core.cursor.PageScope;
 import io.epochsync.core.memory.Payload;
+import io.epochsync.core.page.PageScope;
 import io.epochsync.core.store.Table;
 import io.epochsync.core.testing.TestCluster;
 import io.epochsync.core.testing.TestReader;

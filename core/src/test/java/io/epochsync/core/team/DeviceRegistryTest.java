@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochsync.core.command.Command;
 import io.epochsync.core.cursor.StartPosition;
+import io.epochsync.core.page.PullClassifier;
 import io.epochsync.core.testing.TestCluster;
 import io.epochsync.core.testing.TestReader;
 import io.epochsync.core.testing.TestReplica;
@@ -165,7 +166,7 @@ final class DeviceRegistryTest {
   }
 
   private DeviceSync describePull(String store, boolean isErasurePending, StartPosition position) {
-    return DeviceSync.ofPull(
+    return PullClassifier.describePull(
         cluster.getLeader(NORTH).getPartition(),
         cluster.getTeam(NORTH),
         new DeviceSync.Sender(NURSE, store, null, isErasurePending),

@@ -2,16 +2,16 @@ package io.epochsync.core.testing;
 
 import static java.util.Objects.requireNonNull;
 
+import io.epochsync.core.access.AccessOperation;
+import io.epochsync.core.access.AccessOutcome;
+import io.epochsync.core.access.AccessRequest;
+import io.epochsync.core.access.Target;
 import io.epochsync.core.command.Authority;
 import io.epochsync.core.command.Command;
 import io.epochsync.core.command.CommandResult;
 import io.epochsync.core.command.LogEntry;
 import io.epochsync.core.command.WriteOutcome;
-import io.epochsync.core.directory.AccessOperation;
-import io.epochsync.core.directory.AccessOutcome;
-import io.epochsync.core.directory.AccessRequest;
 import io.epochsync.core.directory.Purge;
-import io.epochsync.core.directory.Target;
 import io.epochsync.core.message.HandoffKey;
 import io.epochsync.core.message.Outbox;
 import io.epochsync.core.message.OutboxPosition;
@@ -22,8 +22,8 @@ import io.epochsync.core.model.TeamRef;
 import io.epochsync.core.partition.OutgoingHandoffs;
 import io.epochsync.core.partition.PartitionConfig;
 import io.epochsync.core.patient.ContentChunk;
-import io.epochsync.core.patient.ContentExport;
 import io.epochsync.core.patient.Handoff;
+import io.epochsync.core.patient.HandoffContent;
 import io.epochsync.core.patient.PatientCopy;
 import io.epochsync.core.team.Team;
 import io.epochsync.protocol.Field;
@@ -183,7 +183,7 @@ public final class TestCluster {
         if (recipient.team().partition() == destination) {
           HandoffKey key = new HandoffKey(source, id, recipient.team().name());
           List<ContentChunk> chunks =
-              new ContentExport(handoffs.findSourceCopy(id), recipient.role())
+              new HandoffContent(handoffs.findSourceCopy(id), recipient.role())
                   .readChunks(getLeader(source).getStore(), chunkBytes);
           ContentChunk chunk = chunks.get(nextChunkIndexes.getOrDefault(key, 0) % chunks.size());
           var staged =

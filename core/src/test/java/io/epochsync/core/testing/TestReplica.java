@@ -2,20 +2,20 @@ package io.epochsync.core.testing;
 
 import static java.util.Objects.requireNonNull;
 
+import io.epochsync.core.access.AccessOutcome;
 import io.epochsync.core.command.Command;
 import io.epochsync.core.command.CommandResult;
 import io.epochsync.core.command.LogEntry;
 import io.epochsync.core.cursor.Cursor;
-import io.epochsync.core.cursor.PagePlan;
-import io.epochsync.core.cursor.PagePlanner;
-import io.epochsync.core.cursor.PageScope;
 import io.epochsync.core.cursor.StartPosition;
-import io.epochsync.core.directory.AccessOutcome;
 import io.epochsync.core.directory.Directory;
 import io.epochsync.core.memory.NativeMemory;
 import io.epochsync.core.memory.Payload;
 import io.epochsync.core.message.Outbox;
 import io.epochsync.core.model.Author;
+import io.epochsync.core.page.PagePlan;
+import io.epochsync.core.page.PagePlanner;
+import io.epochsync.core.page.PageScope;
 import io.epochsync.core.partition.HeldListing;
 import io.epochsync.core.partition.Partition;
 import io.epochsync.core.partition.PartitionConfig;
@@ -142,7 +142,7 @@ public final class TestReplica implements BuildCache, PartitionListener {
       frames.forEach(frame -> events.addAll(FrameCodec.decodeEvents(frame.get())));
       Cursor cursor = plan.cursor();
       if (image != null) {
-        PagePlan.StateChunk.Result chunk = plan.chunk().cut(image.get());
+        PagePlan.StateChunk.Result chunk = plan.chunk().extractChunk(image.get());
         events.addAll(FrameCodec.decodeEvents(chunk.frame()));
         cursor = Objects.requireNonNullElse(chunk.unfinishedCursor(), cursor);
       }

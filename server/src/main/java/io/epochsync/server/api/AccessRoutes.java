@@ -2,9 +2,9 @@ package io.epochsync.server.api;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.epochsync.cluster.api.AdminService;
-import io.epochsync.core.directory.AccessOutcome;
-import io.epochsync.core.directory.AccessResult;
-import io.epochsync.core.directory.Target;
+import io.epochsync.core.access.AccessOutcome;
+import io.epochsync.core.access.AccessResult;
+import io.epochsync.core.access.Target;
 import io.epochsync.core.model.TeamRef;
 import io.epochsync.core.patient.HeldWrite;
 import io.epochsync.protocol.ApiException;

@@ -7,7 +7,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.epochsync.cluster.api.AdminCall;
 import io.epochsync.cluster.api.AdminService;
-import io.epochsync.core.directory.Target;
+import io.epochsync.core.access.Target;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ErrorCode;
 import io.epochsync.server.auth.Permission;

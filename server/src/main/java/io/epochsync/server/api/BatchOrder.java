@@ -4,7 +4,7 @@ import static java.net.HttpURLConnection.HTTP_INTERNAL_ERROR;
 
 import io.epochsync.cluster.api.AdminService;
 import io.epochsync.cluster.api.HeldWriteService;
-import io.epochsync.core.directory.Target;
+import io.epochsync.core.access.Target;
 import io.epochsync.core.model.Lists;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.Limits;

@@ -1,6 +1,6 @@
 package io.epochsync.server.api;
 
-import static io.epochsync.cluster.ClusterNodeConfig.MAX_NODE_ID;
+import static io.epochsync.cluster.runtime.ClusterNodeConfig.MAX_NODE_ID;
 
 import io.epochsync.cluster.api.AdminCall;
 import io.epochsync.cluster.api.AdminService;

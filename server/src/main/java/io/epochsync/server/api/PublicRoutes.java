@@ -2,8 +2,8 @@ package io.epochsync.server.api;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.epochsync.cluster.Readiness;
 import io.epochsync.cluster.api.ClusterService;
+import io.epochsync.cluster.runtime.Readiness;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ErrorCode;
 import io.epochsync.server.http.Request;

@@ -2,8 +2,8 @@ package io.epochsync.server.api;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.epochsync.cluster.api.ReportService;
+import io.epochsync.core.access.Target;
 import io.epochsync.core.directory.Directory;
-import io.epochsync.core.directory.Target;
 import io.epochsync.core.model.Author;
 import io.epochsync.core.model.TeamRef;
 import io.epochsync.core.team.DeviceSync;

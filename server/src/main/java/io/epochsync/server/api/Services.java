@@ -1,12 +1,12 @@
 package io.epochsync.server.api;
 
-import io.epochsync.cluster.Readiness;
 import io.epochsync.cluster.api.AdminService;
 import io.epochsync.cluster.api.ClusterService;
 import io.epochsync.cluster.api.ExportService;
 import io.epochsync.cluster.api.HeldWriteService;
 import io.epochsync.cluster.api.ReportService;
 import io.epochsync.cluster.api.SyncService;
+import io.epochsync.cluster.runtime.Readiness;
 import io.epochsync.protocol.ApiException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

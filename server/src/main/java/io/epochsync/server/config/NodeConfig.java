@@ -2,11 +2,11 @@ package io.epochsync.server.config;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.sun.management.UnixOperatingSystemMXBean;
-import io.epochsync.cluster.ClusterNodeConfig;
-import io.epochsync.cluster.ControlConfig;
-import io.epochsync.cluster.MemoryGrant;
-import io.epochsync.cluster.MemoryPool;
-import io.epochsync.cluster.data.DataPlaneConfig;
+import io.epochsync.cluster.data.admission.DataPlaneConfig;
+import io.epochsync.cluster.runtime.ClusterNodeConfig;
+import io.epochsync.cluster.runtime.ControlConfig;
+import io.epochsync.cluster.runtime.MemoryGrant;
+import io.epochsync.cluster.runtime.MemoryPool;
 import io.epochsync.consensus.ConsensusConfig;
 import io.epochsync.consensus.runtime.Shard;
 import io.epochsync.protocol.Identifiers;

@@ -1,7 +1,7 @@
 package io.epochsync.server.http;
 
-import io.epochsync.cluster.MemoryGrant;
-import io.epochsync.cluster.MemoryPool;
+import io.epochsync.cluster.runtime.MemoryGrant;
+import io.epochsync.cluster.runtime.MemoryPool;
 import io.epochsync.server.auth.Authenticator;
 import io.epochsync.server.config.Address;
 import io.epochsync.server.config.NodeConfig;

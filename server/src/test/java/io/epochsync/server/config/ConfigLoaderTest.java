@@ -3,10 +3,10 @@ package io.epochsync.server.config;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.epochsync.cluster.ControlConfig;
-import io.epochsync.cluster.MemoryGrant;
-import io.epochsync.cluster.MemoryPool;
-import io.epochsync.cluster.data.DataPlaneConfig;
+import io.epochsync.cluster.data.admission.DataPlaneConfig;
+import io.epochsync.cluster.runtime.ControlConfig;
+import io.epochsync.cluster.runtime.MemoryGrant;
+import io.epochsync.cluster.runtime.MemoryPool;
 import io.epochsync.server.TestConfig;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,10 +1,10 @@
 package io.epochsync.simulation.cluster;
 
-import io.epochsync.cluster.ClusterNodeConfig;
-import io.epochsync.cluster.ControlConfig;
-import io.epochsync.cluster.MemoryGrant;
-import io.epochsync.cluster.MemoryPool;
-import io.epochsync.cluster.data.DataPlaneConfig;
+import io.epochsync.cluster.data.admission.DataPlaneConfig;
+import io.epochsync.cluster.runtime.ClusterNodeConfig;
+import io.epochsync.cluster.runtime.ControlConfig;
+import io.epochsync.cluster.runtime.MemoryGrant;
+import io.epochsync.cluster.runtime.MemoryPool;
 import io.epochsync.consensus.ConsensusConfig;
 import io.epochsync.core.patient.ContentSizes;
 import java.util.Map;

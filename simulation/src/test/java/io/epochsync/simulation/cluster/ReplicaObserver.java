@@ -1,7 +1,7 @@
 package io.epochsync.simulation.cluster;
 
-import io.epochsync.cluster.DataPlane;
 import io.epochsync.cluster.data.replica.PartitionReplica;
+import io.epochsync.cluster.spi.DataPlane;
 import io.epochsync.consensus.PeerRpc;
 import io.epochsync.consensus.RaftHost;
 import io.epochsync.consensus.RaftReplica;

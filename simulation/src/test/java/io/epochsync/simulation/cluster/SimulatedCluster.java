@@ -3,12 +3,12 @@ package io.epochsync.simulation.cluster;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.epochsync.cluster.ClusterNode;
-import io.epochsync.cluster.ClusterNodeConfig;
 import io.epochsync.cluster.api.Caller;
 import io.epochsync.cluster.api.ExportService;
 import io.epochsync.cluster.api.RequestDeadline;
 import io.epochsync.cluster.api.SyncService;
 import io.epochsync.cluster.api.WriteCost;
+import io.epochsync.cluster.runtime.ClusterNodeConfig;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Failures;
 import io.epochsync.consensus.simulated.Scheduler;

@@ -1,16 +1,16 @@
 package io.epochsync.simulation.cluster;
 
 import io.epochsync.cluster.ClusterNode;
-import io.epochsync.cluster.ClusterNodeConfig;
-import io.epochsync.cluster.DataPlane;
-import io.epochsync.cluster.MemoryGrant;
-import io.epochsync.cluster.NodeRuntime;
 import io.epochsync.cluster.api.SyncService;
-import io.epochsync.cluster.data.DataPlaneConfig;
 import io.epochsync.cluster.data.DataPlanes;
-import io.epochsync.cluster.data.DiskSpace;
-import io.epochsync.cluster.data.Shortage;
+import io.epochsync.cluster.data.admission.DataPlaneConfig;
+import io.epochsync.cluster.data.admission.DiskSpace;
+import io.epochsync.cluster.data.admission.Shortage;
 import io.epochsync.cluster.data.replica.PartitionReplica;
+import io.epochsync.cluster.runtime.ClusterNodeConfig;
+import io.epochsync.cluster.runtime.MemoryGrant;
+import io.epochsync.cluster.runtime.NodeRuntime;
+import io.epochsync.cluster.spi.DataPlane;
 import io.epochsync.consensus.RaftReplica;
 import io.epochsync.consensus.ReplicaStatus;
 import io.epochsync.consensus.simulated.Scheduler;

@@ -1,6 +1,5 @@
 package io.epochsync.cluster.control.controller;
 
-import io.epochsync.cluster.ControlConfig;
 import io.epochsync.cluster.api.ClusterStatus.NodeHealth;
 import io.epochsync.cluster.api.ClusterStatus.NodeMode;
 import io.epochsync.cluster.control.planning.LeaderPlanner;
@@ -25,6 +24,7 @@ import io.epochsync.cluster.control.state.Placement;
 import io.epochsync.cluster.control.state.RecentCalls;
 import io.epochsync.cluster.control.state.StateRecord;
 import io.epochsync.cluster.control.state.TeamRecord;
+import io.epochsync.cluster.runtime.ControlConfig;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -63,7 +63,7 @@ final class Balancer {
    * The topology version at which no move was due, or -1 if a node's health or faults have changed
    * since.
    */
-  private long settledTopologyVersion = -1;
+  private long convergedTopologyVersion = -1;
 
   private long round;
   private long lastCountTransferRound;
@@ -90,11 +90,11 @@ final class Balancer {
   }
 
   /** Returns whether every group is healthy, and no node or replica is due to change. */
-  boolean isSettled(Observation current) {
+  boolean hasConverged(Observation current) {
     return state.findInconsistency() == null
         && state.getPlacements().stream().allMatch(current::isHealthy)
         && NodePlanner.planModes(state, current).isEmpty()
-        && ReplicaPlanner.planMoves(state, current, config).isSettled();
+        && ReplicaPlanner.planMoves(state, current, config).hasConverged();
   }
 
   /** Returns the records to commit. */
@@ -135,7 +135,7 @@ final class Balancer {
               .getNode(node.getId())
               .faults()
               .equals(previous.getNode(node.getId()).faults())) {
-        settledTopologyVersion = -1;
+        convergedTopologyVersion = -1;
       }
       boolean isFirstHeartbeat = oldHealth == NodeHealth.UNKNOWN && health == NodeHealth.UP;
       if (health != oldHealth && !isFirstHeartbeat && node.mode() != NodeMode.REMOVED) {
@@ -164,11 +164,11 @@ final class Balancer {
   }
 
   private ReplicaPlanner.Plan planMoves() {
-    if (settledTopologyVersion == state.getTopologyVersion()) {
+    if (convergedTopologyVersion == state.getTopologyVersion()) {
       return new ReplicaPlanner.Plan(List.of(), true);
     }
     ReplicaPlanner.Plan moves = ReplicaPlanner.planMoves(state, observation, config);
-    settledTopologyVersion = moves.isSettled() ? state.getTopologyVersion() : -1;
+    convergedTopologyVersion = moves.hasConverged() ? state.getTopologyVersion() : -1;
     return moves;
   }
 
@@ -179,7 +179,7 @@ final class Balancer {
     }
     nextTransferRound = round + TRANSFER_ROUNDS;
     transfersBySource.clear();
-    Rebalancing plan = planRebalancing(moves.isSettled());
+    Rebalancing plan = planRebalancing(moves.hasConverged());
     if (!bulkPeriod.permitsRebalancing(
         !plan.transfers().isEmpty() || !plan.swaps().isEmpty(), round)) {
       return moves.placements();
@@ -198,7 +198,7 @@ final class Balancer {
     return plan.swaps().isEmpty() ? moves.placements() : plan.swaps();
   }
 
-  private Rebalancing planRebalancing(boolean areReplicasSettled) {
+  private Rebalancing planRebalancing(boolean haveReplicasConverged) {
     List<LeaderTransfer> transfers = LeaderPlanner.planTransfers(state, observation, slowNodes);
     if (!transfers.isEmpty()) {
       lastCountTransferRound = round;
@@ -207,7 +207,7 @@ final class Balancer {
         transfers.isEmpty()
             && (slowNodes.isClusterIdle() || round - lastCountTransferRound >= STABLE_COUNT_ROUNDS);
     if (!areCountsStable
-        || !areReplicasSettled
+        || !haveReplicasConverged
         || !state.getPlacements().stream().allMatch(observation::isHealthy)) {
       return new Rebalancing("leader counts", transfers, List.of());
     }

@@ -3,13 +3,13 @@ package io.epochsync.cluster.control.controller;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.epochsync.cluster.ControlConfig;
-import io.epochsync.cluster.DataPlane;
-import io.epochsync.cluster.RpcTypes;
 import io.epochsync.cluster.control.replica.ReplicaStorage;
 import io.epochsync.cluster.control.rpc.ControllerRequest;
 import io.epochsync.cluster.control.rpc.ControllerResponse;
 import io.epochsync.cluster.control.state.StateCache;
+import io.epochsync.cluster.runtime.ControlConfig;
+import io.epochsync.cluster.runtime.RpcTypes;
+import io.epochsync.cluster.spi.DataPlane;
 import io.epochsync.consensus.PeerRpc;
 import io.epochsync.consensus.RaftGroup;
 import io.epochsync.consensus.ReplicatedStateMachine;

@@ -3,7 +3,6 @@ package io.epochsync.cluster.control.controller;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import io.epochsync.cluster.ControlConfig;
 import io.epochsync.cluster.api.ClusterStatus.NodeMode;
 import io.epochsync.cluster.control.planning.FeatureLevelPlanner;
 import io.epochsync.cluster.control.planning.LossPlanner;
@@ -26,6 +25,7 @@ import io.epochsync.cluster.control.state.NodeReport;
 import io.epochsync.cluster.control.state.Observation;
 import io.epochsync.cluster.control.state.RecentCalls;
 import io.epochsync.cluster.control.state.StateRecord;
+import io.epochsync.cluster.runtime.ControlConfig;
 import io.epochsync.consensus.RaftGroup;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Failures;
@@ -278,7 +278,7 @@ final class ControllerLeader {
 
   private byte[] encodeStatus() {
     Observation observation = observeNodes();
-    ByteWriter writer = new ByteWriter().writeBoolean(balancer.isSettled(observation));
+    ByteWriter writer = new ByteWriter().writeBoolean(balancer.hasConverged(observation));
     observation.write(writer);
     return writer.toByteArray();
   }

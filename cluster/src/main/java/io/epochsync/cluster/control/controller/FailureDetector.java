@@ -2,13 +2,13 @@ package io.epochsync.cluster.control.controller;
 
 import static java.util.Objects.requireNonNull;
 
-import io.epochsync.cluster.ControlConfig;
 import io.epochsync.cluster.api.ClusterStatus.NodeHealth;
 import io.epochsync.cluster.control.state.NodeDescriptor;
 import io.epochsync.cluster.control.state.NodeFaults;
 import io.epochsync.cluster.control.state.NodeRecord;
 import io.epochsync.cluster.control.state.NodeReport;
 import io.epochsync.cluster.control.state.Observation;
+import io.epochsync.cluster.runtime.ControlConfig;
 import io.epochsync.consensus.LevelRange;
 import java.util.Collection;
 import java.util.HashMap;

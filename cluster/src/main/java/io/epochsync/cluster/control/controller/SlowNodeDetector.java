@@ -161,7 +161,7 @@ final class SlowNodeDetector implements LeaderCapacity {
      */
     private double cpuExcess;
 
-    private int remainingSettlingRounds;
+    private int remainingCooldownRounds;
     private int recoveryRounds = FIRST_RECOVERY_ROUNDS;
     private boolean hasRecovered;
 
@@ -188,18 +188,18 @@ final class SlowNodeDetector implements LeaderCapacity {
       double cpuRatio = computeCpuRatio(pressure, median);
       double syncRatio = (pressure.syncMicros() + 1.0) / (median.syncMicros() + 1);
       int leaderCount = report.countPartitionLeaders();
-      remainingSettlingRounds = Math.max(0, remainingSettlingRounds - 1);
-      boolean isSettled = remainingSettlingRounds == 0;
+      remainingCooldownRounds = Math.max(0, remainingCooldownRounds - 1);
+      boolean hasCooldownEnded = remainingCooldownRounds == 0;
       boolean hasItsShare = surplusCount >= -1 && (surplusCount <= 1 || penalty.leaderCount() == 0);
       boolean isBusy = pressure.cpuPermille() >= MIN_CPU_PERMILLE;
       double slowdown = cpuRatio / loadRatio;
       cpuExcess =
-          isBusy && isSettled && hasItsShare && leaderCount > 0
+          isBusy && hasCooldownEnded && hasItsShare && leaderCount > 0
               ? Math.max(
                   0, cpuExcess + Math.min(MAX_EXCESS_PER_ROUND, slowdown - TOLERATED_CPU_RATIO))
               : 0;
       boolean hasSpareCpu =
-          spareCpu.hasHeld(isSettled && cpuRatio <= SPARE_CPU_RATIO, recoveryRounds);
+          spareCpu.hasHeld(hasCooldownEnded && cpuRatio <= SPARE_CPU_RATIO, recoveryRounds);
       int change = 0;
       if (cpuExcess >= MIN_SLOW_CPU_ROUNDS * MAX_EXCESS_PER_ROUND) {
         // Followers and batching make the pressure grow as about the square root of the leader
@@ -240,7 +240,7 @@ final class SlowNodeDetector implements LeaderCapacity {
         recoveryRounds = Math.min(MAX_RECOVERY_ROUNDS, 2 * recoveryRounds);
       }
       hasRecovered = !isHigher;
-      remainingSettlingRounds = SETTLING_ROUNDS;
+      remainingCooldownRounds = SETTLING_ROUNDS;
       penalty = next;
     }
   }

@@ -2,10 +2,10 @@ package io.epochsync.cluster.control.discovery;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.epochsync.cluster.ClusterNodeConfig;
 import io.epochsync.cluster.control.state.ClusterState;
 import io.epochsync.cluster.control.state.NodeRecord;
 import io.epochsync.cluster.control.state.StateCache;
+import io.epochsync.cluster.runtime.ClusterNodeConfig;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Failures;
 import io.epochsync.consensus.runtime.Futures;
@@ -112,7 +112,7 @@ public final class ClusterFormation {
                   .map(CompletableFuture::join)
                   .toList();
           if (!completion.isDone()) {
-            getAnswers(probes).stream()
+            getResponses(probes).stream()
                 .filter(Announcement::isMember)
                 .findFirst()
                 .ifPresentOrElse(this::adoptState, () -> noClusterHandler.accept(probes));
@@ -173,7 +173,7 @@ public final class ClusterFormation {
   }
 
   private void tryCreateCluster(List<Probe> probes) {
-    List<Announcement> founders = getAnswers(probes);
+    List<Announcement> founders = getResponses(probes);
     Optional<String> obstacle =
         founders.size() < probes.size() || lowestSeedId != config.nodeId()
             ? Optional.of(describeCreator() + describeFailures(probes))
@@ -209,7 +209,7 @@ public final class ClusterFormation {
         this::startRound);
   }
 
-  private static List<Announcement> getAnswers(List<Probe> probes) {
+  private static List<Announcement> getResponses(List<Probe> probes) {
     return probes.stream().flatMap(probe -> Stream.ofNullable(probe.answer())).toList();
   }
 

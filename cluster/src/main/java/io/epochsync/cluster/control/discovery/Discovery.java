@@ -2,13 +2,13 @@ package io.epochsync.cluster.control.discovery;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.epochsync.cluster.ClusterNodeConfig;
 import io.epochsync.cluster.api.ClusterStatus;
 import io.epochsync.cluster.control.rpc.ControllerClient;
 import io.epochsync.cluster.control.state.ClusterState;
 import io.epochsync.cluster.control.state.NodeDescriptor;
 import io.epochsync.cluster.control.state.NodeRecord;
 import io.epochsync.cluster.control.state.StateCache;
+import io.epochsync.cluster.runtime.ClusterNodeConfig;
 import io.epochsync.consensus.RestoreNames;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;

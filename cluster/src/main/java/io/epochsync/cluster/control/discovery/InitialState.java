@@ -1,6 +1,5 @@
 package io.epochsync.cluster.control.discovery;
 
-import io.epochsync.cluster.ClusterNodeConfig;
 import io.epochsync.cluster.control.planning.InitialPlacement;
 import io.epochsync.cluster.control.state.ClusterSettings;
 import io.epochsync.cluster.control.state.ClusterState;
@@ -12,6 +11,7 @@ import io.epochsync.cluster.control.state.NodeRecord;
 import io.epochsync.cluster.control.state.OriginRecord;
 import io.epochsync.cluster.control.state.StateCache;
 import io.epochsync.cluster.control.state.StateRecord;
+import io.epochsync.cluster.runtime.ClusterNodeConfig;
 import io.epochsync.core.recovery.ClusterManifest;
 import java.util.ArrayList;
 import java.util.HashSet;

@@ -1,12 +1,12 @@
 package io.epochsync.cluster.control.planning;
 
-import io.epochsync.cluster.ControlConfig;
 import io.epochsync.cluster.api.ClusterStatus.NodeHealth;
 import io.epochsync.cluster.control.state.ClusterState;
 import io.epochsync.cluster.control.state.NodeRecord;
 import io.epochsync.cluster.control.state.Observation;
 import io.epochsync.cluster.control.state.Placement;
 import io.epochsync.cluster.control.state.StateRecord;
+import io.epochsync.cluster.runtime.ControlConfig;
 import io.epochsync.consensus.Member;
 import io.epochsync.consensus.RaftGroup;
 import java.util.ArrayList;
@@ -33,9 +33,9 @@ public final class ReplicaPlanner {
   /**
    * The outcome of a round.
    *
-   * @param isSettled whether no move is under way, due, or waiting for its turn
+   * @param hasConverged whether no move is under way, due, or waiting for its turn
    */
-  public record Plan(List<StateRecord> placements, boolean isSettled) {}
+  public record Plan(List<StateRecord> placements, boolean hasConverged) {}
 
   /** A move is cancelled when its destination has missed this many heartbeats. */
   private static final int CANCELLATION_HEARTBEATS = 20;
@@ -54,7 +54,7 @@ public final class ReplicaPlanner {
   private final Map<Integer, Integer> incomingCounts = new HashMap<>();
   private final Map<Integer, Integer> outgoingCounts = new HashMap<>();
   private final List<StateRecord> changes = new ArrayList<>();
-  private boolean isSettled = true;
+  private boolean hasConverged = true;
 
   private ReplicaPlanner(ClusterState state, Observation observation, ControlConfig config) {
     this.state = state;
@@ -101,15 +101,15 @@ public final class ReplicaPlanner {
     if (state.getNodes().stream()
         .anyMatch(
             node -> node.isActive() && observation.getHealth(node.getId()) == NodeHealth.UNKNOWN)) {
-      isSettled = false;
+      hasConverged = false;
     } else {
       stablePlacements.forEach(this::improvePlacement);
     }
-    return new Plan(changes, isSettled);
+    return new Plan(changes, hasConverged);
   }
 
   private void continueMove(Placement placement) {
-    isSettled = false;
+    hasConverged = false;
     Member joining = placement.joining();
     if (joining != null && !canFinishJoining(joining.node())) {
       changes.add(placement.cancelMove());
@@ -153,7 +153,7 @@ public final class ReplicaPlanner {
     if (source == NO_NODE) {
       return false;
     }
-    isSettled = false;
+    hasConverged = false;
     if (canSend(placement)) {
       List<Integer> otherNodes = getOtherNodes(placement, source);
       boolean allowsBlocked = findLowestCost(placement, otherNodes, false) == Long.MAX_VALUE;
@@ -183,7 +183,7 @@ public final class ReplicaPlanner {
       }
     }
     if (source != NO_NODE) {
-      isSettled = false;
+      hasConverged = false;
       if ((fullVoter != null || observation.isHealthy(placement)) && canSend(placement)) {
         startMove(placement, source, destinationCost, false);
       }

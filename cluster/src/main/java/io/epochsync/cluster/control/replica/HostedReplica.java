@@ -2,13 +2,13 @@ package io.epochsync.cluster.control.replica;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.epochsync.cluster.ControlConfig;
-import io.epochsync.cluster.DataPlane;
-import io.epochsync.cluster.DivergenceException;
-import io.epochsync.cluster.RpcTypes;
 import io.epochsync.cluster.control.state.Placement;
 import io.epochsync.cluster.control.state.ReplicaReport;
 import io.epochsync.cluster.control.state.ShardStateCache;
+import io.epochsync.cluster.runtime.ControlConfig;
+import io.epochsync.cluster.runtime.DivergenceException;
+import io.epochsync.cluster.runtime.RpcTypes;
+import io.epochsync.cluster.spi.DataPlane;
 import io.epochsync.consensus.Member;
 import io.epochsync.consensus.RaftHost;
 import io.epochsync.consensus.RaftReplica;

@@ -2,7 +2,7 @@ package io.epochsync.cluster.control.replica;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.epochsync.cluster.RpcTypes;
+import io.epochsync.cluster.runtime.RpcTypes;
 import io.epochsync.consensus.PeerRpc;
 import io.epochsync.consensus.RaftHost;
 import io.epochsync.consensus.ReplicaStatus;

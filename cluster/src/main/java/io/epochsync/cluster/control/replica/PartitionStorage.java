@@ -2,8 +2,8 @@ package io.epochsync.cluster.control.replica;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.epochsync.cluster.DataPlane;
-import io.epochsync.cluster.DivergenceException;
+import io.epochsync.cluster.runtime.DivergenceException;
+import io.epochsync.cluster.spi.DataPlane;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.core.store.RowBatch;
 import io.epochsync.core.store.Store;

@@ -2,13 +2,13 @@ package io.epochsync.cluster.control.replica;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.epochsync.cluster.ControlConfig;
-import io.epochsync.cluster.RpcTypes;
 import io.epochsync.cluster.control.planning.LeaderTransfer;
 import io.epochsync.cluster.control.state.ClusterState;
 import io.epochsync.cluster.control.state.Placement;
 import io.epochsync.cluster.control.state.ReplicaReport;
 import io.epochsync.cluster.control.state.ShardStateCache;
+import io.epochsync.cluster.runtime.ControlConfig;
+import io.epochsync.cluster.runtime.RpcTypes;
 import io.epochsync.consensus.Member;
 import io.epochsync.consensus.RaftGroup;
 import io.epochsync.consensus.RaftHost;

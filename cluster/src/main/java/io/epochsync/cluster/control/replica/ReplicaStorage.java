@@ -1,7 +1,7 @@
 package io.epochsync.cluster.control.replica;
 
-import io.epochsync.cluster.DataPlane;
-import io.epochsync.cluster.DivergenceException;
+import io.epochsync.cluster.runtime.DivergenceException;
+import io.epochsync.cluster.spi.DataPlane;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 

@@ -2,9 +2,9 @@ package io.epochsync.cluster.control.replica;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.epochsync.cluster.DataPlane;
 import io.epochsync.cluster.control.state.Placement;
 import io.epochsync.cluster.control.state.ReplicaReport;
+import io.epochsync.cluster.spi.DataPlane;
 import io.epochsync.consensus.Member;
 import io.epochsync.consensus.RaftGroup;
 import io.epochsync.consensus.RaftHost;

@@ -1,6 +1,5 @@
 package io.epochsync.cluster.control.rpc;
 
-import io.epochsync.cluster.RpcTypes;
 import io.epochsync.cluster.api.AdminCall;
 import io.epochsync.cluster.api.ClusterStatus;
 import io.epochsync.cluster.control.state.HistoryLoss;
@@ -9,6 +8,7 @@ import io.epochsync.cluster.control.state.NodeReport;
 import io.epochsync.cluster.control.state.Observation;
 import io.epochsync.cluster.control.state.RecentCalls;
 import io.epochsync.cluster.control.state.StateCache;
+import io.epochsync.cluster.runtime.RpcTypes;
 import io.epochsync.consensus.PeerRpc;
 import io.epochsync.consensus.RaftGroup;
 import io.epochsync.consensus.RaftHost;
@@ -33,7 +33,7 @@ import java.util.concurrent.CompletableFuture;
  */
 public final class ControllerClient {
   /** The controller's view of the cluster. */
-  public record Status(boolean isSettled, Observation observation) {}
+  public record Status(boolean hasConverged, Observation observation) {}
 
   private record Call(
       ControllerRequest.Type type,

@@ -1,6 +1,6 @@
 package io.epochsync.cluster.control.state;
 
-import io.epochsync.cluster.ClusterNodeConfig;
+import io.epochsync.cluster.runtime.ClusterNodeConfig;
 import io.epochsync.protocol.ByteReader;
 import io.epochsync.protocol.ByteWriter;
 import java.util.List;

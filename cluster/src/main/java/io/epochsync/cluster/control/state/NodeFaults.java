@@ -6,7 +6,7 @@ import java.util.List;
 /**
  * What keeps a running node from taking part in a group.
  *
- * @param hasDiskShortage see {@link io.epochsync.cluster.DataPlane#hasDiskShortage}
+ * @param hasDiskShortage see {@link io.epochsync.cluster.spi.DataPlane#hasDiskShortage}
  * @param isDiskFull whether its log takes only the entries that cannot commit without it
  * @param isDiskHung whether the disk of its log or of its store does not respond
  * @param unreachableNodes the peers that have not answered it for several seconds

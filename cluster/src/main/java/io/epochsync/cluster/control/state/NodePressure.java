@@ -6,7 +6,7 @@ import io.epochsync.protocol.ByteWriter;
 /**
  * How much of a node's capacity its requests have recently needed.
  *
- * @param cpuPermille see {@link io.epochsync.cluster.NodeRuntime#cpuPressurePermille}
+ * @param cpuPermille see {@link io.epochsync.cluster.runtime.NodeRuntime#cpuPressurePermille}
  * @param syncMicros the mean duration of a sync of the log, or 0 if there was none
  * @param load the work that the node's replicas served per second
  */

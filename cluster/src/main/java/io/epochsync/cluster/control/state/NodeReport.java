@@ -9,7 +9,7 @@ import java.util.List;
 /**
  * The content of a heartbeat. The controller's leader keeps the latest one of each node in memory.
  *
- * @param hasBulkLoad see {@link io.epochsync.cluster.DataPlane#hasBulkLoad}
+ * @param hasBulkLoad see {@link io.epochsync.cluster.spi.DataPlane#hasBulkLoad}
  * @param durableVersion the version of the {@link ClusterState} on the node's disk
  */
 public record NodeReport(

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param shard the index of the node's shard that owns the replica
  * @param waitingFor what the replica waits for before it serves, or null if it serves
  * @param leadership null unless the replica leads
- * @param hasDiskShortage see {@link io.epochsync.cluster.DataPlane#hasDiskShortage}
+ * @param hasDiskShortage see {@link io.epochsync.cluster.spi.DataPlane#hasDiskShortage}
  */
 public record ReplicaReport(
     int group,

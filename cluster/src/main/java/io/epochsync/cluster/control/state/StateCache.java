@@ -1,7 +1,7 @@
 package io.epochsync.cluster.control.state;
 
-import io.epochsync.cluster.ClusterNodeConfig;
-import io.epochsync.cluster.NodeRuntime;
+import io.epochsync.cluster.runtime.ClusterNodeConfig;
+import io.epochsync.cluster.runtime.NodeRuntime;
 import io.epochsync.consensus.LevelRange;
 import io.epochsync.consensus.log.LogInspection;
 import io.epochsync.consensus.runtime.EventLoop;

@@ -1,16 +1,16 @@
 package io.epochsync.cluster.data.admin;
 
-import io.epochsync.cluster.ClusterView;
-import io.epochsync.cluster.RpcTypes;
 import io.epochsync.cluster.api.AdminService;
 import io.epochsync.cluster.api.ReportService;
+import io.epochsync.cluster.data.replica.PartitionCall;
 import io.epochsync.cluster.data.replica.PartitionReplica;
-import io.epochsync.cluster.data.routing.PartitionCall;
 import io.epochsync.cluster.data.routing.PartitionRouter;
+import io.epochsync.cluster.runtime.RpcTypes;
+import io.epochsync.cluster.spi.ClusterView;
 import io.epochsync.consensus.runtime.EventLoop;
+import io.epochsync.core.access.Target;
 import io.epochsync.core.audit.AuditEvent;
 import io.epochsync.core.audit.AuditLog;
-import io.epochsync.core.directory.Target;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
@@ -22,9 +22,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Merges the audit logs of all partitions, in order of time, partition and sequence number. */
 public final class AuditTrail {
-  public static final PartitionCall<Query, Answer> LIST =
+  public static final PartitionCall<Query, Response> LIST =
       PartitionCall.create(
-          RpcTypes.LIST_AUDIT_EVENTS, Query.class, Answer.class, AuditTrail::listInPartition);
+          RpcTypes.LIST_AUDIT_EVENTS, Query.class, Response.class, AuditTrail::listInPartition);
 
   private static final Pattern POSITION =
       Pattern.compile("([0-9]{1,18})-([0-9]{1,4})-([0-9]{1,18})");
@@ -49,7 +49,7 @@ public final class AuditTrail {
   record Query(
       Position start, long sinceMillis, @Nullable Target target, MergedListing.PartLimit limit) {}
 
-  record Answer(List<Item> items, boolean hasMore, boolean isPartial) {
+  record Response(List<Item> items, boolean hasMore, boolean isPartial) {
     MergedListing.Prefix<Item> toPrefix() {
       return new MergedListing.Prefix<>(items, hasMore, isPartial);
     }
@@ -70,20 +70,20 @@ public final class AuditTrail {
     MergedListing listing = new MergedListing(limit, view.getPartitionCount());
     Comparator<Item> order = Comparator.comparing(Item::position, ORDER);
     return listing
-        .readAnswers(
+        .readResponses(
             (partition, partLimit) ->
                 router.callLeader(
                     partition,
                     LIST,
                     new Query(
                         start, Math.max(0, filter.sinceMillis()), filter.target(), partLimit)),
-            Answer::toPrefix,
+            Response::toPrefix,
             order)
         .thenApply(
-            answers -> {
+            responses -> {
               AdminService.Listing<Item> page =
                   listing.mergeParts(
-                      answers.stream().map(answer -> answer.toPrefix().toPart()).toList(),
+                      responses.stream().map(response -> response.toPrefix().toPart()).toList(),
                       order,
                       Item::countRecords,
                       last -> formatPosition(last.position));
@@ -104,7 +104,8 @@ public final class AuditTrail {
         Long.parseLong(match.group(3)) + 1);
   }
 
-  private static CompletableFuture<Answer> listInPartition(PartitionReplica replica, Query query) {
+  private static CompletableFuture<Response> listInPartition(
+      PartitionReplica replica, Query query) {
     int partition = replica.partition;
     Position start = query.start;
     AuditLog.Query localQuery =
@@ -128,10 +129,10 @@ public final class AuditTrail {
                             entries ->
                                 entries.filter(
                                     entry -> entry.event().timeMillis() >= query.sinceMillis))
-                        .andThen(entries -> createAnswer(entries, partition, query.limit))));
+                        .andThen(entries -> createResponse(entries, partition, query.limit))));
   }
 
-  private static Answer createAnswer(
+  private static Response createResponse(
       Stream<AuditLog.Entry> entries, int partition, MergedListing.PartLimit limit) {
     Iterator<Item> items =
         entries
@@ -142,6 +143,6 @@ public final class AuditTrail {
                         entry.event()))
             .iterator();
     var prefix = MergedListing.takePrefix(items, limit, Item::countRecords, Item::withoutRecords);
-    return new Answer(prefix.items(), prefix.hasMore(), prefix.isPartial());
+    return new Response(prefix.items(), prefix.hasMore(), prefix.isPartial());
   }
 }

@@ -2,13 +2,13 @@ package io.epochsync.cluster.data.admin;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.epochsync.cluster.RpcTypes;
 import io.epochsync.cluster.api.HeldWriteService.AwaitingList;
 import io.epochsync.cluster.api.HeldWriteService.AwaitingWrite;
 import io.epochsync.cluster.data.fence.PageMemory;
+import io.epochsync.cluster.data.replica.PartitionCall;
 import io.epochsync.cluster.data.replica.PartitionReplica;
 import io.epochsync.cluster.data.routing.Directories;
-import io.epochsync.cluster.data.routing.PartitionCall;
+import io.epochsync.cluster.runtime.RpcTypes;
 import io.epochsync.core.model.Hashes;
 import io.epochsync.core.partition.PartitionConfig;
 import io.epochsync.core.partition.ReleasePlan;
@@ -35,9 +35,9 @@ import org.jspecify.annotations.Nullable;
  * the user wrote, so it need not pass the send gate.
  */
 public final class AwaitingWrites {
-  public static final PartitionCall<Query, Answer> LIST =
+  public static final PartitionCall<Query, Response> LIST =
       PartitionCall.create(
-          RpcTypes.LIST_AWAITING_WRITES, Query.class, Answer.class, AwaitingWrites::listAtHome);
+          RpcTypes.LIST_AWAITING_WRITES, Query.class, Response.class, AwaitingWrites::listAtHome);
 
   private static final int MAX_LISTED_WRITES = 1000;
   private static final int MAX_CONFLICTS_PER_WRITE = 100;
@@ -49,12 +49,12 @@ public final class AwaitingWrites {
   /** A plan holds about this many copies of its input. */
   private static final int PLAN_COPY_COUNT = 4;
 
-  private static final Answer MOVING = new Answer(null);
+  private static final Response MOVING = new Response(null);
 
   record Query(String home, String patient, String user) {}
 
   /** {@code list} is null if the home is moving. */
-  record Answer(@Nullable AwaitingList list) {}
+  record Response(@Nullable AwaitingList list) {}
 
   private AwaitingWrites() {}
 
@@ -62,11 +62,14 @@ public final class AwaitingWrites {
       Directories directories, String patient, String user) {
     return directories
         .callHomeLeader(
-            patient, LIST, home -> new Query(home, patient, user), answer -> answer.list != null)
-        .thenApply(answer -> Objects.requireNonNull(answer.list));
+            patient,
+            LIST,
+            home -> new Query(home, patient, user),
+            response -> response.list != null)
+        .thenApply(response -> Objects.requireNonNull(response.list));
   }
 
-  private static CompletableFuture<Answer> listAtHome(PartitionReplica replica, Query query) {
+  private static CompletableFuture<Response> listAtHome(PartitionReplica replica, Query query) {
     return replica
         .getGroup()
         .confirmLeadership()
@@ -78,14 +81,14 @@ public final class AwaitingWrites {
                 return completedFuture(MOVING);
               }
               if (!copy.getHeldTotals().hasWrites(false)) {
-                return completedFuture(new Answer(new AwaitingList(List.of(), 0)));
+                return completedFuture(new Response(new AwaitingList(List.of(), 0)));
               }
               Hashes hashes = replica.getState().getHashes();
               ContentSnapshot snapshot = copy.createSnapshot();
               long loadBytes = copy.estimateLoadBytes();
-              Function<Store, Answer> job =
+              Function<Store, Response> job =
                   store ->
-                      new Answer(
+                      new Response(
                           snapshot.readImage(
                               store,
                               PatientImage.Scope.RECORDS_AND_LEDGER,

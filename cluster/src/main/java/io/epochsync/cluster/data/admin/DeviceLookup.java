@@ -2,16 +2,16 @@ package io.epochsync.cluster.data.admin;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.epochsync.cluster.RpcTypes;
 import io.epochsync.cluster.api.ReportService;
 import io.epochsync.cluster.data.erasure.DeviceConfirmations;
+import io.epochsync.cluster.data.replica.PartitionCall;
 import io.epochsync.cluster.data.routing.Directories;
-import io.epochsync.cluster.data.routing.PartitionCall;
 import io.epochsync.cluster.data.routing.PartitionRouter;
+import io.epochsync.cluster.runtime.RpcTypes;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
+import io.epochsync.core.access.Target;
 import io.epochsync.core.directory.Directory;
-import io.epochsync.core.directory.Target;
 import io.epochsync.core.model.Lists;
 import io.epochsync.core.partition.Partition;
 import io.epochsync.core.team.DeviceSync;
@@ -24,13 +24,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds the stores of a user or a device in the registries of teams. Owned by the event loop. */
 public final class DeviceLookup {
-  public static final PartitionCall<Target, Directory.UserListing> READ_USER =
-      PartitionCall.createQuery(
-          RpcTypes.READ_USER_LISTING,
-          Target.class,
-          Directory.UserListing.class,
-          (state, user) -> state.getDirectory().getUser(user.id()));
-
   public static final PartitionCall<Query, Stores> FIND =
       PartitionCall.createQuery(
           RpcTypes.FIND_DEVICE, Query.class, Stores.class, DeviceLookup::findUserStores);
@@ -64,7 +57,8 @@ public final class DeviceLookup {
 
   CompletableFuture<ReportService.UserReport> readUser(String user) {
     return router
-        .callLeader(directories.getPartition(user), READ_USER, Target.ofUser(user))
+        .callLeader(
+            directories.getPartition(user), Directories.READ_USER_LISTING, Target.ofUser(user))
         .thenCompose(this::addStores);
   }
 

@@ -2,13 +2,13 @@ package io.epochsync.cluster.data.admin;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.epochsync.cluster.RpcTypes;
 import io.epochsync.cluster.api.HeldWriteService.QueueSummary;
 import io.epochsync.cluster.api.HeldWriteService.TeamQueue;
+import io.epochsync.cluster.data.replica.PartitionCall;
 import io.epochsync.cluster.data.replica.PartitionReplica;
 import io.epochsync.cluster.data.routing.Directories;
-import io.epochsync.cluster.data.routing.PartitionCall;
 import io.epochsync.cluster.data.routing.PartitionRouter;
+import io.epochsync.cluster.runtime.RpcTypes;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.partition.HeldListing;

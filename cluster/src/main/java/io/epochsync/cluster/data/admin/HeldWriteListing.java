@@ -2,14 +2,14 @@ package io.epochsync.cluster.data.admin;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.epochsync.cluster.RpcTypes;
 import io.epochsync.cluster.api.AdminService;
 import io.epochsync.cluster.api.HeldWriteService;
 import io.epochsync.cluster.api.HeldWriteService.HeldSummary;
+import io.epochsync.cluster.data.replica.PartitionCall;
 import io.epochsync.cluster.data.replica.PartitionReplica;
 import io.epochsync.cluster.data.routing.Directories;
-import io.epochsync.cluster.data.routing.PartitionCall;
 import io.epochsync.cluster.data.routing.PartitionRouter;
+import io.epochsync.cluster.runtime.RpcTypes;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.core.directory.PatientEntry;
 import io.epochsync.core.model.Author;
@@ -91,25 +91,27 @@ public final class HeldWriteListing {
   }
 
   /** The writes up to the position of {@code end}, or all if that is null. */
-  record Answer(List<HeldSummary> writes, @Nullable HeldSummary end, boolean isMoving) {}
+  record Response(List<HeldSummary> writes, @Nullable HeldSummary end, boolean isMoving) {}
 
   record Reply(
-      Answer answer, MovingPatients.Departures departures, List<MovingPatients.Source> sources) {
+      Response response,
+      MovingPatients.Departures departures,
+      List<MovingPatients.Source> sources) {
     boolean isAtHome() {
-      return !answer.isMoving;
+      return !response.isMoving;
     }
 
     /** Returns the answer without the writes of the sources that {@code filter} rejects. */
-    Answer filterSources(Predicate<MovingPatients.Source> filter) {
+    Response filterSources(Predicate<MovingPatients.Source> filter) {
       Set<String> rejected =
           sources.stream()
               .filter(filter.negate())
               .map(MovingPatients.Source::patient)
               .collect(Collectors.toSet());
-      return new Answer(
-          answer.writes.stream().filter(write -> !rejected.contains(write.patient())).toList(),
-          answer.end,
-          answer.isMoving);
+      return new Response(
+          response.writes.stream().filter(write -> !rejected.contains(write.patient())).toList(),
+          response.end,
+          response.isMoving);
     }
   }
 
@@ -149,11 +151,11 @@ public final class HeldWriteListing {
             ? listAtAllHomes(query)
             : MovingPatients.ignoreUnknownPatient(listAtHome(patient, query)))
         .thenApply(
-            answers -> {
+            responses -> {
               AdminService.Listing<HeldSummary> page =
                   listing.mergeParts(
-                      answers.stream()
-                          .map(answer -> new MergedListing.Part<>(answer.writes, answer.end))
+                      responses.stream()
+                          .map(response -> new MergedListing.Part<>(response.writes, response.end))
                           .toList(),
                       LISTING_ORDER,
                       _ -> 0,
@@ -165,7 +167,7 @@ public final class HeldWriteListing {
             });
   }
 
-  private CompletableFuture<List<Answer>> listAtAllHomes(Query query) {
+  private CompletableFuture<List<Response>> listAtAllHomes(Query query) {
     MovingPatients moving = new MovingPatients(loop, directories);
     return callAllPartitions(query)
         .thenCompose(
@@ -195,17 +197,17 @@ public final class HeldWriteListing {
         .callAllLeaders(LIST, query)
         .thenCompose(
             replies ->
-                replies.stream().anyMatch(reply -> reply.answer.isMoving)
+                replies.stream().anyMatch(reply -> reply.response.isMoving)
                     ? callAllPartitions(query)
                     : completedFuture(replies));
   }
 
   /** Awaits the end of a handoff. */
-  private CompletableFuture<Answer> listAtHome(String patient, Query query) {
+  private CompletableFuture<Response> listAtHome(String patient, Query query) {
     return directories
         .callHomeLeader(
             patient, LIST, home -> query.restrictToPatient(patient, home), Reply::isAtHome)
-        .thenApply(Reply::answer);
+        .thenApply(Reply::response);
   }
 
   private static CompletableFuture<Reply> listInPartition(PartitionReplica replica, Query query) {
@@ -221,11 +223,11 @@ public final class HeldWriteListing {
     var departures = MovingPatients.listDepartures(replica, entry -> matchesQuery(entry, query));
     var sources = selection.homes.stream().flatMap(home -> Stream.ofNullable(home.source)).toList();
     return (selection.homes.isEmpty()
-            ? completedFuture(finishAnswer(selection, List.of()))
+            ? completedFuture(finishResponse(selection, List.of()))
             : replica.loader.readContent(
                 selection.homes.stream().mapToLong(Home::loadBytes).max().orElseThrow(),
                 store -> readWrites(store, selection, query)))
-        .thenApply(answer -> new Reply(answer, departures, sources));
+        .thenApply(response -> new Reply(response, departures, sources));
   }
 
   private static boolean matchesQuery(HeldListing.Entry entry, Query query) {
@@ -288,26 +290,26 @@ public final class HeldWriteListing {
   }
 
   /** Runs on a worker, and has one ledger in memory at a time. */
-  private static Answer readWrites(Store store, Selection selection, Query query) {
+  private static Response readWrites(Store store, Selection selection, Query query) {
     HeldWrite afterWrite = createPosition(query.afterMillis, query.afterKey);
     List<HeldSummary> writes = new ArrayList<>();
     for (Home home : selection.homes) {
       List<HeldWrite> ledgerWrites = home.content.readHeldWrites(store);
       if (ledgerWrites == null) {
-        return new Answer(List.of(), null, true);
+        return new Response(List.of(), null, true);
       }
       for (HeldWrite write : ledgerWrites) {
         if (matchesFilter(write, query.filter)
             && (!home.patient.equals(query.afterPatient)
                 || HeldWrite.ARRIVAL_ORDER.compare(write, afterWrite) > 0)) {
           if (writes.size() == query.limit) {
-            return new Answer(writes, writes.getLast(), false);
+            return new Response(writes, writes.getLast(), false);
           }
           writes.add(summarizeWrite(home.patient, write, home.admissionTeam));
         }
       }
     }
-    return finishAnswer(selection, writes);
+    return finishResponse(selection, writes);
   }
 
   private static boolean matchesFilter(HeldWrite write, HeldWriteService.Filter filter) {
@@ -316,12 +318,12 @@ public final class HeldWriteListing {
         && (filter.user() == null || filter.user().equals(write.author().user()));
   }
 
-  private static Answer finishAnswer(Selection selection, List<HeldSummary> writes) {
+  private static Response finishResponse(Selection selection, List<HeldSummary> writes) {
     HeldSummary end =
         selection.endPatient == null
             ? null
             : summarizeWrite(selection.endPatient, createPosition(MAX_POSITION_MILLIS, ""), null);
-    return new Answer(writes, end, selection.isMoving);
+    return new Response(writes, end, selection.isMoving);
   }
 
   /** Only the time and the key take part in the order. */

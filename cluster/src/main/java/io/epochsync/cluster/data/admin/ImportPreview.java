@@ -2,11 +2,11 @@ package io.epochsync.cluster.data.admin;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.epochsync.cluster.RpcTypes;
 import io.epochsync.cluster.api.AdminService.ImportOutcome;
 import io.epochsync.cluster.api.AdminService.ImportedPatient;
+import io.epochsync.cluster.data.replica.PartitionCall;
 import io.epochsync.cluster.data.routing.Directories;
-import io.epochsync.cluster.data.routing.PartitionCall;
+import io.epochsync.cluster.runtime.RpcTypes;
 import io.epochsync.core.directory.PatientEntry;
 import io.epochsync.core.partition.Partition;
 import io.epochsync.core.patient.IdempotencyKeys;
@@ -19,9 +19,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Predicts the outcomes of one import, and changes nothing. Owned by the event loop. */
 public final class ImportPreview {
-  public static final PartitionCall<Query, Answer> CHECK_FILL =
+  public static final PartitionCall<Query, Response> CHECK_FILL =
       PartitionCall.createQuery(
-          RpcTypes.PREVIEW_IMPORT, Query.class, Answer.class, ImportPreview::checkFillAtHome);
+          RpcTypes.PREVIEW_IMPORT, Query.class, Response.class, ImportPreview::checkFillAtHome);
 
   private final Directories directories;
   private final Map<String, PatientEntry> entries;
@@ -31,7 +31,7 @@ public final class ImportPreview {
 
   record Query(String home, String patient, List<String> records, @Nullable String key) {}
 
-  record Answer(boolean isAtHome, boolean canFill) {}
+  record Response(boolean isAtHome, boolean canFill) {}
 
   /** {@code entries} has the import's existing patients. */
   ImportPreview(Directories directories, Map<String, PatientEntry> entries) {
@@ -74,23 +74,23 @@ public final class ImportPreview {
             line.patient(),
             CHECK_FILL,
             home -> new Query(home, line.patient(), line.records().listRecords(), key),
-            Answer::isAtHome)
-        .thenApply(Answer::canFill);
+            Response::isAtHome)
+        .thenApply(Response::canFill);
   }
 
-  private static Answer checkFillAtHome(Partition state, Query query) {
+  private static Response checkFillAtHome(Partition state, Query query) {
     PatientCopy home = state.findCopy(query.home, query.patient);
     if (home == null || home.getRole() != PatientCopy.Role.HOME) {
-      return new Answer(false, false);
+      return new Response(false, false);
     }
     if (query.key != null
         && home.getView()
                 .findOutcome(
                     query.key, state.getHashes().hashText(query.key), IdempotencyKeys.NO_TIMESTAMP)
             != null) {
-      return new Answer(true, true);
+      return new Response(true, true);
     }
-    return new Answer(
+    return new Response(
         true,
         !home.getView().getIndex().hasRecords()
             && !query.records.stream().allMatch(home.getPurgedRecords()::contains));

@@ -96,7 +96,7 @@ final class MergedListing {
    * Returns the answer of each partition. One item can have megabytes of record IDs, so only the
    * partition whose part ends the page is asked for those of its last item.
    */
-  <A, T> CompletableFuture<List<A>> readAnswers(
+  <A, T> CompletableFuture<List<A>> readResponses(
       BiFunction<Integer, PartLimit, CompletableFuture<A>> read,
       Function<A, Prefix<T>> getPrefix,
       Comparator<T> order) {

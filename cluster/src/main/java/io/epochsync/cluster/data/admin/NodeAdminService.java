@@ -2,28 +2,28 @@ package io.epochsync.cluster.data.admin;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.epochsync.cluster.ClusterView;
 import io.epochsync.cluster.api.AdminCall;
 import io.epochsync.cluster.api.AdminService;
 import io.epochsync.cluster.api.ApiCalls;
 import io.epochsync.cluster.api.GatedResponse;
 import io.epochsync.cluster.api.ResponseChannel;
 import io.epochsync.cluster.control.state.InconsistencyRecord;
-import io.epochsync.cluster.data.AdmissionQueue;
+import io.epochsync.cluster.data.admission.AdmissionQueue;
+import io.epochsync.cluster.data.authorization.SuspensionFence;
 import io.epochsync.cluster.data.erasure.DeviceConfirmations;
-import io.epochsync.cluster.data.fence.SuspensionFence;
 import io.epochsync.cluster.data.maintenance.Retention;
 import io.epochsync.cluster.data.routing.AdminRouter;
 import io.epochsync.cluster.data.routing.Directories;
 import io.epochsync.cluster.data.routing.PartitionRouter;
 import io.epochsync.cluster.data.sync.LateNoteCheck;
+import io.epochsync.cluster.spi.ClusterView;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
+import io.epochsync.core.access.AccessOperation;
+import io.epochsync.core.access.AccessOutcome;
+import io.epochsync.core.access.AccessResult;
+import io.epochsync.core.access.Target;
 import io.epochsync.core.command.Command;
-import io.epochsync.core.directory.AccessOperation;
-import io.epochsync.core.directory.AccessOutcome;
-import io.epochsync.core.directory.AccessResult;
-import io.epochsync.core.directory.Target;
 import io.epochsync.core.model.Hashes;
 import io.epochsync.core.model.TeamRef;
 import io.epochsync.protocol.ApiException;
@@ -397,7 +397,7 @@ public final class NodeAdminService implements AdminService {
                     Retention.TRUNCATE,
                     deadline ->
                         new Retention.Request(Math.max(0, beforeMillis), isDryRun, deadline)))
-        .thenApply(answers -> answers.stream().anyMatch(Retention.Answer::hasDroppedChanges));
+        .thenApply(responses -> responses.stream().anyMatch(Retention.Response::hasDroppedChanges));
   }
 
   private static AccessResult requirePatient(String patient, AccessResult result) {

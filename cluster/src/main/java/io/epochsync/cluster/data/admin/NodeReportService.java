@@ -1,21 +1,21 @@
 package io.epochsync.cluster.data.admin;
 
-import io.epochsync.cluster.ClusterView;
-import io.epochsync.cluster.RpcTypes;
 import io.epochsync.cluster.api.AdminService;
 import io.epochsync.cluster.api.ApiCalls;
 import io.epochsync.cluster.api.ReportService;
 import io.epochsync.cluster.data.erasure.DeviceConfirmations;
+import io.epochsync.cluster.data.replica.PartitionCall;
 import io.epochsync.cluster.data.routing.Directories;
-import io.epochsync.cluster.data.routing.PartitionCall;
 import io.epochsync.cluster.data.routing.PartitionRouter;
+import io.epochsync.cluster.runtime.RpcTypes;
+import io.epochsync.cluster.spi.ClusterView;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.core.audit.AuditEvent;
 import io.epochsync.core.cursor.CursorCodec;
-import io.epochsync.core.cursor.CursorExplanation;
 import io.epochsync.core.directory.Directory;
 import io.epochsync.core.directory.PatientEntry;
 import io.epochsync.core.directory.Purge;
+import io.epochsync.core.page.CursorExplanation;
 import io.epochsync.core.partition.Partition;
 import io.epochsync.core.patient.PatientCopy;
 import io.epochsync.core.team.DeviceSync;
@@ -113,7 +113,8 @@ public final class NodeReportService implements ReportService {
         () ->
             callTeam(team, LIST_MEMBERS, createQuery(team, after, limit))
                 .thenApply(
-                    members -> AdminService.Listing.cut(members.items, limit, Member::user)));
+                    members ->
+                        AdminService.Listing.createPage(members.items, limit, Member::user)));
   }
 
   @Override
@@ -128,7 +129,7 @@ public final class NodeReportService implements ReportService {
                     createQuery(team, after == null ? null : after.replace('~', ' '), limit))
                 .thenApply(
                     devices ->
-                        AdminService.Listing.cut(
+                        AdminService.Listing.createPage(
                             devices.items,
                             limit,
                             sync -> sync.formatPosition().replace(' ', '~'))));
@@ -142,7 +143,7 @@ public final class NodeReportService implements ReportService {
             callTeam(team, LIST_PATIENTS, createQuery(team, after, limit))
                 .thenApply(
                     patients ->
-                        AdminService.Listing.cut(
+                        AdminService.Listing.createPage(
                             patients.items, patients.pageLength, PatientSummary::patient)));
   }
 

@@ -1,10 +1,10 @@
 package io.epochsync.cluster.data.admin;
 
-import io.epochsync.cluster.ClusterView;
-import io.epochsync.cluster.RpcTypes;
 import io.epochsync.cluster.api.AdminService;
-import io.epochsync.cluster.data.routing.PartitionCall;
+import io.epochsync.cluster.data.replica.PartitionCall;
 import io.epochsync.cluster.data.routing.PartitionRouter;
+import io.epochsync.cluster.runtime.RpcTypes;
+import io.epochsync.cluster.spi.ClusterView;
 import io.epochsync.core.directory.Directory;
 import java.util.Comparator;
 import java.util.List;

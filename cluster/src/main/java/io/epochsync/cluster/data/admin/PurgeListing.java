@@ -1,12 +1,12 @@
 package io.epochsync.cluster.data.admin;
 
-import io.epochsync.cluster.ClusterView;
-import io.epochsync.cluster.RpcTypes;
 import io.epochsync.cluster.api.AdminService;
 import io.epochsync.cluster.data.erasure.SweepCoordinator;
+import io.epochsync.cluster.data.replica.PartitionCall;
 import io.epochsync.cluster.data.replica.PartitionReplica;
-import io.epochsync.cluster.data.routing.PartitionCall;
 import io.epochsync.cluster.data.routing.PartitionRouter;
+import io.epochsync.cluster.runtime.RpcTypes;
+import io.epochsync.cluster.spi.ClusterView;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.core.directory.Purge;
 import io.epochsync.core.directory.PurgeLedger;
@@ -23,9 +23,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Merges the purges of all directories, newest first. */
 public final class PurgeListing {
-  public static final PartitionCall<Query, Answer> LIST =
+  public static final PartitionCall<Query, Response> LIST =
       PartitionCall.create(
-          RpcTypes.LIST_PURGES, Query.class, Answer.class, PurgeListing::listInPartition);
+          RpcTypes.LIST_PURGES, Query.class, Response.class, PurgeListing::listInPartition);
 
   private static final Pattern POSITION = Pattern.compile("([0-9]{1,18})-(.+)");
   private static final Comparator<Position> POSITION_ORDER =
@@ -37,13 +37,13 @@ public final class PurgeListing {
 
   record Query(Position after, MergedListing.PartLimit limit) {}
 
-  record Answer(List<Purge> purges, boolean hasMore, boolean isPartial, long total) {
+  record Response(List<Purge> purges, boolean hasMore, boolean isPartial, long total) {
     MergedListing.Prefix<Purge> toPrefix() {
       return new MergedListing.Prefix<>(purges, hasMore, isPartial);
     }
 
-    Answer withoutErasures() {
-      return new Answer(
+    Response withoutErasures() {
+      return new Response(
           purges.stream().map(Purge::withoutErasure).toList(), hasMore, isPartial, total);
     }
   }
@@ -55,29 +55,29 @@ public final class PurgeListing {
     Position position = after == null ? new Position(Long.MAX_VALUE, "") : parsePosition(after);
     MergedListing listing = new MergedListing(limit, view.getPartitionCount());
     return listing
-        .readAnswers(
+        .readResponses(
             (partition, partLimit) ->
                 router.callLeader(partition, LIST, new Query(position, partLimit)),
-            Answer::toPrefix,
+            Response::toPrefix,
             PURGE_ORDER)
-        .thenCompose(answers -> checkErasures(router, answers))
+        .thenCompose(responses -> checkErasures(router, responses))
         .thenApply(
-            answers ->
+            responses ->
                 listing
                     .mergeParts(
-                        answers.stream().map(answer -> answer.toPrefix().toPart()).toList(),
+                        responses.stream().map(response -> response.toPrefix().toPart()).toList(),
                         PURGE_ORDER,
                         PurgeListing::countRecords,
                         last -> last.fencedAtMillis() + "-" + last.id())
-                    .withTotal(answers.stream().mapToLong(Answer::total).sum()));
+                    .withTotal(responses.stream().mapToLong(Response::total).sum()));
   }
 
-  private static CompletableFuture<List<Answer>> checkErasures(
-      PartitionRouter router, List<Answer> answers) {
-    if (answers.stream()
-        .flatMap(answer -> answer.purges.stream())
+  private static CompletableFuture<List<Response>> checkErasures(
+      PartitionRouter router, List<Response> responses) {
+    if (responses.stream()
+        .flatMap(response -> response.purges.stream())
         .noneMatch(purge -> purge.stage() == Purge.Stage.ERASED)) {
-      return CompletableFuture.completedFuture(answers);
+      return CompletableFuture.completedFuture(responses);
     }
     return router
         .callLeader(
@@ -87,11 +87,12 @@ public final class PurgeListing {
         .thenApply(
             pending ->
                 pending.nodes().isEmpty()
-                    ? answers
-                    : answers.stream().map(Answer::withoutErasures).toList());
+                    ? responses
+                    : responses.stream().map(Response::withoutErasures).toList());
   }
 
-  private static CompletableFuture<Answer> listInPartition(PartitionReplica replica, Query query) {
+  private static CompletableFuture<Response> listInPartition(
+      PartitionReplica replica, Query query) {
     return replica
         .getGroup()
         .confirmLeadership()
@@ -99,7 +100,7 @@ public final class PurgeListing {
         .thenCompose(search -> replica.store.runJob(EventLoop.Priority.BULK_READ, search));
   }
 
-  private static Function<Store, Answer> createSearch(Partition state, Query query) {
+  private static Function<Store, Response> createSearch(Partition state, Query query) {
     PurgeLedger ledger = state.getDirectory().getPurgeLedger();
     List<String> ids =
         ledger
@@ -114,7 +115,8 @@ public final class PurgeListing {
             purges ->
                 MergedListing.takePrefix(
                     purges, query.limit, PurgeListing::countRecords, Purge::withoutRecords))
-        .andThen(prefix -> new Answer(prefix.items(), prefix.hasMore(), prefix.isPartial(), total));
+        .andThen(
+            prefix -> new Response(prefix.items(), prefix.hasMore(), prefix.isPartial(), total));
   }
 
   private static int countRecords(Purge purge) {

@@ -3,8 +3,6 @@ package io.epochsync.cluster.data.admin;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.epochsync.cluster.ClusterView;
-import io.epochsync.cluster.RpcTypes;
 import io.epochsync.cluster.api.AdminCall;
 import io.epochsync.cluster.api.AdminService;
 import io.epochsync.cluster.api.ApiCalls;
@@ -12,19 +10,21 @@ import io.epochsync.cluster.control.state.HistoryRecord;
 import io.epochsync.cluster.data.erasure.DeviceConfirmations;
 import io.epochsync.cluster.data.erasure.SweepCoordinator;
 import io.epochsync.cluster.data.erasure.SweepPreparation;
+import io.epochsync.cluster.data.replica.PartitionCall;
 import io.epochsync.cluster.data.replica.PartitionReplica;
 import io.epochsync.cluster.data.routing.Directories;
-import io.epochsync.cluster.data.routing.PartitionCall;
 import io.epochsync.cluster.data.routing.PartitionRouter;
+import io.epochsync.cluster.runtime.RpcTypes;
+import io.epochsync.cluster.spi.ClusterView;
 import io.epochsync.consensus.runtime.EventLoop;
-import io.epochsync.core.directory.AccessOperation;
-import io.epochsync.core.directory.AccessOutcome;
-import io.epochsync.core.directory.AccessResult;
+import io.epochsync.core.access.AccessOperation;
+import io.epochsync.core.access.AccessOutcome;
+import io.epochsync.core.access.AccessResult;
+import io.epochsync.core.access.PurgeFindings;
+import io.epochsync.core.access.Target;
 import io.epochsync.core.directory.LegalHold;
 import io.epochsync.core.directory.PatientEntry;
 import io.epochsync.core.directory.Purge;
-import io.epochsync.core.directory.PurgeFindings;
-import io.epochsync.core.directory.Target;
 import io.epochsync.core.export.BackupCatalog;
 import io.epochsync.core.model.Hashes;
 import io.epochsync.core.partition.Partition;
@@ -44,8 +44,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Starts purges and reports their progress. Owned by the event loop. */
 public final class Purges {
-  public static final PartitionCall<Query, Answer> READ =
-      PartitionCall.create(RpcTypes.READ_PURGE, Query.class, Answer.class, Purges::readInPartition);
+  public static final PartitionCall<Query, Response> READ =
+      PartitionCall.create(
+          RpcTypes.READ_PURGE, Query.class, Response.class, Purges::readInPartition);
 
   public static final PartitionCall<Query, Original> FIND_ORIGINAL =
       PartitionCall.createQuery(
@@ -55,11 +56,11 @@ public final class Purges {
           (state, query) ->
               new Original(state.getDirectory().getPurgeLedger().findOriginalId(query.purge)));
 
-  public static final PartitionCall<WriteQuery, WriteAnswer> FIND_DISCARDED_WRITE =
+  public static final PartitionCall<WriteQuery, WriteResponse> FIND_DISCARDED_WRITE =
       PartitionCall.createQuery(
           RpcTypes.FIND_DISCARDED_WRITE,
           WriteQuery.class,
-          WriteAnswer.class,
+          WriteResponse.class,
           Purges::findDiscardedWrite);
 
   public static final PartitionCall<Time, Expiry> FIND_BACKUP_EXPIRY =
@@ -118,14 +119,14 @@ public final class Purges {
 
   record Query(String purge) {}
 
-  record Answer(@Nullable Purge purge) {}
+  record Response(@Nullable Purge purge) {}
 
   record Original(@Nullable String purge) {}
 
   record WriteQuery(String home, String patient, String key) {}
 
   /** {@code authorHash} is null if the write was never held in this history. */
-  record WriteAnswer(boolean isAtHome, boolean wasDiscarded, @Nullable Long authorHash) {}
+  record WriteResponse(boolean isAtHome, boolean wasDiscarded, @Nullable Long authorHash) {}
 
   Purges(
       ClusterView view,
@@ -269,12 +270,12 @@ public final class Purges {
     }
     return MovingPatients.ignoreUnknownPatient(fetchWrite(patient, key))
         .thenCompose(
-            answers ->
-                answers.isEmpty()
+            responses ->
+                responses.isEmpty()
                     // For a purged patient, the directory has the result of an earlier attempt.
                     ? readHoldStatus(patient)
                         .thenApply(status -> requireNonNull(status.patient).isPurged())
-                    : completedFuture(answers.getFirst().wasDiscarded))
+                    : completedFuture(responses.getFirst().wasDiscarded))
         .thenAccept(
             isPermitted -> {
               if (!isPermitted) {
@@ -285,7 +286,7 @@ public final class Purges {
             });
   }
 
-  private CompletableFuture<WriteAnswer> fetchWrite(String patient, String key) {
+  private CompletableFuture<WriteResponse> fetchWrite(String patient, String key) {
     return awaitHome(patient)
         .thenCompose(
             _ ->
@@ -293,7 +294,7 @@ public final class Purges {
                     patient,
                     FIND_DISCARDED_WRITE,
                     home -> new WriteQuery(home, patient, key),
-                    WriteAnswer::isAtHome));
+                    WriteResponse::isAtHome));
   }
 
   /** The handoff to the home of {@code patient} can wait for disk space until this is queued. */
@@ -312,12 +313,12 @@ public final class Purges {
                         .thenAccept(_ -> {}));
   }
 
-  private static WriteAnswer findDiscardedWrite(Partition state, WriteQuery query) {
+  private static WriteResponse findDiscardedWrite(Partition state, WriteQuery query) {
     PatientCopy home = state.findCopy(query.home, query.patient);
     if (home == null || home.getRole() == PatientCopy.Role.MIRROR) {
-      return new WriteAnswer(false, false, null);
+      return new WriteResponse(false, false, null);
     }
-    return new WriteAnswer(
+    return new WriteResponse(
         true,
         home.getPurgedRecords().contains(HeldWrite.createPurgeId(query.key))
             || home.listHeldWrites().stream()
@@ -385,7 +386,7 @@ public final class Purges {
         .exceptionallyCompose(
             failure ->
                 ApiCalls.toApiException(failure).getCode() == ErrorCode.NOT_FOUND
-                    ? completedFuture(new WriteAnswer(false, false, null))
+                    ? completedFuture(new WriteResponse(false, false, null))
                     : CompletableFuture.failedFuture(failure))
         .thenCombine(
             stores,
@@ -430,20 +431,21 @@ public final class Purges {
 
   private CompletableFuture<Purge> readPurge(String id) {
     OptionalInt partition = Purge.findPartition(id, view.getPartitionCount());
-    CompletableFuture<Answer> lookup =
+    CompletableFuture<Response> lookup =
         partition.isPresent()
             ? router.callLeader(partition.getAsInt(), READ, new Query(id))
-            : completedFuture(new Answer(null));
+            : completedFuture(new Response(null));
     return lookup.thenApply(
-        answer -> {
-          if (answer.purge == null) {
+        response -> {
+          if (response.purge == null) {
             throw new ApiException(ErrorCode.NOT_FOUND, "purge " + id + " does not exist");
           }
-          return answer.purge;
+          return response.purge;
         });
   }
 
-  private static CompletableFuture<Answer> readInPartition(PartitionReplica replica, Query query) {
+  private static CompletableFuture<Response> readInPartition(
+      PartitionReplica replica, Query query) {
     return replica
         .getGroup()
         .confirmLeadership()
@@ -458,6 +460,6 @@ public final class Purges {
             reader ->
                 replica.store.runJob(
                     EventLoop.Priority.READ,
-                    store -> new Answer(reader.apply(store).findAny().orElse(null))));
+                    store -> new Response(reader.apply(store).findAny().orElse(null))));
   }
 }

@@ -2,12 +2,12 @@ package io.epochsync.cluster.data.admin;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.epochsync.cluster.ClusterView;
-import io.epochsync.cluster.RpcTypes;
-import io.epochsync.cluster.data.routing.PartitionCall;
+import io.epochsync.cluster.data.replica.PartitionCall;
 import io.epochsync.cluster.data.routing.PartitionRouter;
+import io.epochsync.cluster.runtime.RpcTypes;
+import io.epochsync.cluster.spi.ClusterView;
+import io.epochsync.core.cursor.Timeline;
 import io.epochsync.core.partition.Partition;
-import io.epochsync.core.partition.Timeline;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ErrorCode;
 import java.util.concurrent.CompletableFuture;
@@ -20,12 +20,12 @@ import org.jspecify.annotations.Nullable;
  * version numbers out again, so a release that names one needs that position to have survived.
  */
 public final class ReviewHistory {
-  public static final PartitionCall<Query, Answer> CONFIRM =
+  public static final PartitionCall<Query, Response> CONFIRM =
       PartitionCall.createQuery(
           RpcTypes.CONFIRM_POSITION,
           Query.class,
-          Answer.class,
-          (state, query) -> new Answer(state.hasInHistory(query.position, query.fingerprint)));
+          Response.class,
+          (state, query) -> new Response(state.hasInHistory(query.position, query.fingerprint)));
 
   private static final Pattern TEXT =
       Pattern.compile("([0-9]{1,4})-([0-9]{1,18})-([0-9a-f]{1,16})(?:-([0-9a-f]{1,8}))?");
@@ -33,7 +33,7 @@ public final class ReviewHistory {
   /** {@code fingerprint} is null in a review from before feature level 4. */
   record Query(Timeline.Position position, @Nullable Long fingerprint) {}
 
-  record Answer(boolean isConfirmed) {}
+  record Response(boolean isConfirmed) {}
 
   private ReviewHistory() {}
 
@@ -71,11 +71,11 @@ public final class ReviewHistory {
             Long.parseUnsignedLong(matcher.group(3), 16) & Long.MAX_VALUE,
             Long.parseLong(matcher.group(2)));
     Long fingerprint = matcher.group(4) == null ? null : Long.valueOf(matcher.group(4), 16);
-    CompletableFuture<Answer> answer =
+    CompletableFuture<Response> response =
         partition < view.getPartitionCount()
             ? router.callLeader(partition, CONFIRM, new Query(position, fingerprint))
-            : completedFuture(new Answer(false));
-    return answer.thenAccept(
+            : completedFuture(new Response(false));
+    return response.thenAccept(
         result -> {
           if (!result.isConfirmed) {
             throw new ApiException(

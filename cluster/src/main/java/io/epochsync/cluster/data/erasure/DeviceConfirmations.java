@@ -4,23 +4,24 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import io.epochsync.cluster.ClusterView;
-import io.epochsync.cluster.RpcTypes;
+import io.epochsync.cluster.data.replica.PartitionCall;
 import io.epochsync.cluster.data.replica.PartitionLeader;
 import io.epochsync.cluster.data.replica.PartitionReplica;
 import io.epochsync.cluster.data.routing.Directories;
-import io.epochsync.cluster.data.routing.PartitionCall;
 import io.epochsync.cluster.data.routing.PartitionRouter;
+import io.epochsync.cluster.runtime.RpcTypes;
+import io.epochsync.cluster.spi.ClusterView;
 import io.epochsync.consensus.UnavailableException;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.FailureLog;
 import io.epochsync.consensus.runtime.Futures;
+import io.epochsync.core.access.Target;
 import io.epochsync.core.command.Command;
 import io.epochsync.core.cursor.Cursor;
 import io.epochsync.core.cursor.StartPosition;
-import io.epochsync.core.directory.Target;
 import io.epochsync.core.model.Lists;
 import io.epochsync.core.model.TeamRef;
+import io.epochsync.core.page.PullClassifier;
 import io.epochsync.core.partition.Partition;
 import io.epochsync.core.patient.HeldWrite;
 import io.epochsync.core.team.DeviceSync;
@@ -40,11 +41,11 @@ import org.jspecify.annotations.Nullable;
  * removal of a team, waits for that. Owned by the event loop.
  */
 public final class DeviceConfirmations {
-  public static final PartitionCall<Query, Answer> LIST_PENDING =
+  public static final PartitionCall<Query, Response> LIST_PENDING =
       PartitionCall.create(
           RpcTypes.LIST_PENDING_DEVICES,
           Query.class,
-          Answer.class,
+          Response.class,
           DeviceConfirmations::listInTeam);
 
   public static final PartitionCall<Target, Origin> READ_ORIGIN =
@@ -93,7 +94,7 @@ public final class DeviceConfirmations {
   record Origin(boolean isCreatedWhileClosed) {}
 
   /** {@code next} is the {@code after} of the following query, or null at the end. */
-  record Answer(List<DeviceSync> devices, @Nullable String next) {}
+  record Response(List<DeviceSync> devices, @Nullable String next) {}
 
   public DeviceConfirmations(
       EventLoop loop, ClusterView view, PartitionRouter router, Directories directories) {
@@ -151,7 +152,7 @@ public final class DeviceConfirmations {
     DeviceSync sync =
         team == null
             ? null
-            : DeviceSync.ofPull(state, team, sender, position, loop.getWallMillis());
+            : PullClassifier.describePull(state, team, sender, position, loop.getWallMillis());
     // A removal can follow a first pull that the registry does not have yet.
     if (team == null || sync == null || (sync.hasCopy() && !mayBeSignificant(state, team, sync))) {
       return completedFuture(null);
@@ -254,9 +255,9 @@ public final class DeviceConfirmations {
     return router
         .callLeader(partition, LIST_PENDING, query)
         .thenCompose(
-            answer -> {
-              devices.addAll(answer.devices);
-              return answer.next == null
+            response -> {
+              devices.addAll(response.devices);
+              return response.next == null
                   ? completedFuture(devices)
                   : collectDevices(
                       partition,
@@ -265,7 +266,7 @@ public final class DeviceConfirmations {
                           query.patient,
                           query.records,
                           query.restoreCount,
-                          answer.next),
+                          response.next),
                       devices);
             });
   }
@@ -310,7 +311,7 @@ public final class DeviceConfirmations {
         });
   }
 
-  private static CompletableFuture<Answer> listInTeam(PartitionReplica replica, Query query) {
+  private static CompletableFuture<Response> listInTeam(PartitionReplica replica, Query query) {
     return replica
         .getGroup()
         .confirmLeadership()
@@ -318,7 +319,7 @@ public final class DeviceConfirmations {
             _ -> {
               Team team = replica.getState().findTeam(query.team);
               if (team == null) {
-                return completedFuture(new Answer(List.of(), null));
+                return completedFuture(new Response(List.of(), null));
               }
               return replica
                   .store
@@ -333,7 +334,7 @@ public final class DeviceConfirmations {
             });
   }
 
-  private static Answer selectDevices(Partition state, Query query, long removalEpoch) {
+  private static Response selectDevices(Partition state, Query query, long removalEpoch) {
     Team team = requireNonNull(state.findTeam(query.team));
     // While the team has the patient, a device that has lost the team has lost the patient too.
     boolean includesDenied = query.records.isEmpty() && team.findCopy(query.patient) != null;
@@ -352,7 +353,7 @@ public final class DeviceConfirmations {
             .streamDevicesAfter(query.after)
             .limit(MAX_VISITED_DEVICES)
             .toList();
-    return new Answer(
+    return new Response(
         visited.stream()
             .filter(DeviceSync::hasCopy)
             .filter(

@@ -4,7 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.epochsync.cluster.data.replica.PartitionReplica;
 import io.epochsync.cluster.data.replica.PartitionStateMachine;
-import io.epochsync.cluster.data.sync.SharedBuilds;
+import io.epochsync.cluster.data.replica.SharedBuilds;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.partition.Partition;
@@ -81,7 +81,7 @@ final class ReplicaErasure {
             _ -> replica.store.runJob(EventLoop.Priority.MAINTENANCE, Store::prepareErasure))
         .thenAccept(
             erasure -> {
-              stateMachine.cancelExports();
+              stateMachine.cancelSnapshots();
               fileErasure = erasure;
             });
   }

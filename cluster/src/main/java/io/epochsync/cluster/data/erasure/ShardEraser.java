@@ -2,13 +2,13 @@ package io.epochsync.cluster.data.erasure;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.epochsync.cluster.ClusterView;
-import io.epochsync.cluster.RpcTypes;
 import io.epochsync.cluster.api.ApiCalls;
-import io.epochsync.cluster.data.BulkLoad;
+import io.epochsync.cluster.data.admission.BulkLoad;
 import io.epochsync.cluster.data.replica.PartitionReplica;
 import io.epochsync.cluster.data.replica.PartitionStateMachine;
-import io.epochsync.cluster.data.sync.SharedBuilds;
+import io.epochsync.cluster.data.replica.SharedBuilds;
+import io.epochsync.cluster.runtime.RpcTypes;
+import io.epochsync.cluster.spi.ClusterView;
 import io.epochsync.consensus.PeerRpc;
 import io.epochsync.consensus.RaftHost;
 import io.epochsync.consensus.UnavailableException;

@@ -3,13 +3,14 @@ package io.epochsync.cluster.data.erasure;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.epochsync.cluster.ClusterView;
-import io.epochsync.cluster.RpcTypes;
 import io.epochsync.cluster.api.ApiCalls;
 import io.epochsync.cluster.data.replica.CommandQueue;
+import io.epochsync.cluster.data.replica.LeaderTask;
+import io.epochsync.cluster.data.replica.PartitionCall;
 import io.epochsync.cluster.data.replica.PartitionLeader;
-import io.epochsync.cluster.data.routing.PartitionCall;
 import io.epochsync.cluster.data.routing.PartitionRouter;
+import io.epochsync.cluster.runtime.RpcTypes;
+import io.epochsync.cluster.spi.ClusterView;
 import io.epochsync.consensus.PeerRpc;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
@@ -46,7 +47,7 @@ import org.slf4j.LoggerFactory;
  * <p>A node that fails the {@link OldDiskCheck} has brought erased data back, and may have passed
  * it on. A <em>full</em> sweep then covers every team on every node.
  */
-public final class SweepCoordinator {
+public final class SweepCoordinator implements LeaderTask {
   public static final int PARTITION = 0;
 
   /** Purges within this time share one sweep. */
@@ -58,7 +59,7 @@ public final class SweepCoordinator {
           PartitionCall.Empty.class,
           PartitionCall.Empty.class,
           (replica, _) -> {
-            requireNonNull(replica.getLeadership().sweeps).requestSweep();
+            replica.getLeadership().getTask(SweepCoordinator.class).requestSweep();
             return completedFuture(PartitionCall.EMPTY);
           });
 
@@ -68,7 +69,7 @@ public final class SweepCoordinator {
           PurgePosition.class,
           PendingNodes.class,
           (replica, purge) ->
-              requireNonNull(replica.getLeadership().sweeps).listPendingNodes(purge));
+              replica.getLeadership().getTask(SweepCoordinator.class).listPendingNodes(purge));
 
   private static final Logger LOG = LoggerFactory.getLogger(SweepCoordinator.class);
   private static final long BACKLOG_INTERVAL_MILLIS = 60_000;
@@ -145,6 +146,7 @@ public final class SweepCoordinator {
     scheduleStep(RETRY_DELAY_MILLIS);
   }
 
+  @Override
   public void close() {
     isClosed = true;
     if (timer != null) {

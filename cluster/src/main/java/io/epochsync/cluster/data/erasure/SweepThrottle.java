@@ -1,6 +1,6 @@
 package io.epochsync.cluster.data.erasure;
 
-import io.epochsync.cluster.data.BulkLoad;
+import io.epochsync.cluster.data.admission.BulkLoad;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
 import java.util.concurrent.CompletableFuture;

@@ -2,11 +2,11 @@ package io.epochsync.cluster.data.export;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.epochsync.cluster.RpcTypes;
+import io.epochsync.cluster.data.replica.PartitionCall;
 import io.epochsync.cluster.data.replica.PartitionReplica;
 import io.epochsync.cluster.data.routing.Directories;
-import io.epochsync.cluster.data.routing.PartitionCall;
 import io.epochsync.cluster.data.routing.PartitionRouter;
+import io.epochsync.cluster.runtime.RpcTypes;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.directory.Purge;
@@ -27,9 +27,9 @@ import org.jspecify.annotations.Nullable;
  * search reads all of its purges, in steps.
  */
 public final class PurgeSearch {
-  public static final PartitionCall<Query, Answer> SEARCH =
+  public static final PartitionCall<Query, Response> SEARCH =
       PartitionCall.create(
-          RpcTypes.SEARCH_PURGES, Query.class, Answer.class, PurgeSearch::searchLedger);
+          RpcTypes.SEARCH_PURGES, Query.class, Response.class, PurgeSearch::searchLedger);
 
   private static final int MAX_STEP_PURGES = 1_000;
 
@@ -40,7 +40,7 @@ public final class PurgeSearch {
   record Query(List<String> patients, @Nullable Purge after) {}
 
   /** {@code last} is the last purge that the step has read, or null if it has read the oldest. */
-  record Answer(List<Purge> purges, @Nullable Purge last) {}
+  record Response(List<Purge> purges, @Nullable Purge last) {}
 
   private PurgeSearch() {}
 
@@ -62,15 +62,15 @@ public final class PurgeSearch {
     return router
         .callLeader(partition, SEARCH, query)
         .thenCompose(
-            answer -> {
-              purges.addAll(answer.purges);
-              return answer.last == null
+            response -> {
+              purges.addAll(response.purges);
+              return response.last == null
                   ? completedFuture(true)
-                  : runSteps(router, partition, new Query(query.patients, answer.last), purges);
+                  : runSteps(router, partition, new Query(query.patients, response.last), purges);
             });
   }
 
-  private static CompletableFuture<Answer> searchLedger(PartitionReplica replica, Query query) {
+  private static CompletableFuture<Response> searchLedger(PartitionReplica replica, Query query) {
     return replica
         .getGroup()
         .confirmLeadership()
@@ -78,7 +78,7 @@ public final class PurgeSearch {
         .thenCompose(step -> replica.store.runJob(EventLoop.Priority.BULK_READ, step));
   }
 
-  private static Function<Store, Answer> createStep(Partition state, Query query) {
+  private static Function<Store, Response> createStep(Partition state, Query query) {
     PurgeLedger ledger = state.getDirectory().getPurgeLedger();
     Purge after = query.after;
     List<String> ids =
@@ -95,7 +95,7 @@ public final class PurgeSearch {
                     purges.iterator(), Set.copyOf(query.patients), ids.size() == MAX_STEP_PURGES));
   }
 
-  private static Answer selectPurges(
+  private static Response selectPurges(
       Iterator<Purge> purges, Set<String> patients, boolean hasOlderPurges) {
     List<Purge> matches = new ArrayList<>();
     Purge last = null;
@@ -108,6 +108,6 @@ public final class PurgeSearch {
       }
     }
     boolean hasMore = hasOlderPurges || purges.hasNext();
-    return new Answer(matches, hasMore && last != null ? last.withoutRecords() : null);
+    return new Response(matches, hasMore && last != null ? last.withoutRecords() : null);
   }
 }

@@ -1,9 +1,9 @@
 package io.epochsync.cluster.data.export;
 
-import io.epochsync.cluster.RpcTypes;
+import io.epochsync.cluster.data.replica.PartitionCall;
 import io.epochsync.cluster.data.routing.Directories;
-import io.epochsync.cluster.data.routing.PartitionCall;
 import io.epochsync.cluster.data.routing.PartitionRouter;
+import io.epochsync.cluster.runtime.RpcTypes;
 import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.directory.PatientEntry;
 import io.epochsync.core.model.TeamRef;
@@ -26,16 +26,16 @@ import org.jspecify.annotations.Nullable;
  * copy.
  */
 public record SurvivingCopy(String patient, TeamRef team, Assignment assignment) {
-  public static final PartitionCall<Query, Answer> DESCRIBE_COPY =
+  public static final PartitionCall<Query, Response> DESCRIBE_COPY =
       PartitionCall.createQuery(
           RpcTypes.DESCRIBE_SURVIVING_COPY,
           Query.class,
-          Answer.class,
-          (state, query) -> new Answer(listCandidates(state, query)));
+          Response.class,
+          (state, query) -> new Response(listCandidates(state, query)));
 
   record Query(String patient, int partition) {}
 
-  record Answer(List<Candidate> candidates) {}
+  record Response(List<Candidate> candidates) {}
 
   /**
    * @param hasLedger false for a mirror, which lacks the keys and the held writes
@@ -63,9 +63,9 @@ public record SurvivingCopy(String patient, TeamRef team, Assignment assignment)
                           router.callLeader(
                               partition, DESCRIBE_COPY, new Query(patient, partition)))
                   .thenApply(
-                      answers ->
+                      responses ->
                           new SurvivingCopy(
-                              patient, selectTeam(patient, answers), entry.assignment()));
+                              patient, selectTeam(patient, responses), entry.assignment()));
             });
   }
 
@@ -102,9 +102,9 @@ public record SurvivingCopy(String patient, TeamRef team, Assignment assignment)
     return candidates;
   }
 
-  private static TeamRef selectTeam(String patient, List<Answer> answers) {
-    return answers.stream()
-        .flatMap(answer -> answer.candidates.stream())
+  private static TeamRef selectTeam(String patient, List<Response> responses) {
+    return responses.stream()
+        .flatMap(response -> response.candidates.stream())
         .max(
             Comparator.comparingLong(Candidate::version)
                 .thenComparing(Candidate::hasLedger)

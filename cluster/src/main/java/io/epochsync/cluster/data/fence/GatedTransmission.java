@@ -6,7 +6,7 @@ import io.epochsync.cluster.api.GatedResponse;
 import io.epochsync.cluster.api.ResponseChannel;
 import io.epochsync.cluster.api.Transmission;
 import io.epochsync.consensus.runtime.EventLoop;
-import io.epochsync.core.cursor.PageScope;
+import io.epochsync.core.page.PageScope;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 

@@ -1,12 +1,10 @@
 package io.epochsync.cluster.data.fence;
 
-import io.epochsync.cluster.ClusterView;
-import io.epochsync.cluster.data.DataPlaneConfig;
-import io.epochsync.cluster.data.replica.AppliedIndexWaiters;
-import io.epochsync.cluster.data.routing.PartitionRouter;
+import io.epochsync.cluster.data.admission.DataPlaneConfig;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,27 +13,22 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LeaseHolder {
   private final EventLoop loop;
-  private final ClusterView view;
   private final DataPlaneConfig config;
-  private final PartitionRouter router;
-  private final int partition;
+  private final Supplier<CompletableFuture<Long>> leaseRequester;
   private final AppliedIndexWaiters appliedIndex;
   private volatile Lease lease = Lease.NONE;
   private @Nullable CompletableFuture<Lease> nextRequest;
   private boolean isRequesting;
 
+  /** {@code leaseRequester} asks the leader for a lease, and returns the index to apply first. */
   public LeaseHolder(
       EventLoop loop,
-      ClusterView view,
       DataPlaneConfig config,
-      PartitionRouter router,
-      int partition,
+      Supplier<CompletableFuture<Long>> leaseRequester,
       AppliedIndexWaiters appliedIndex) {
     this.loop = loop;
-    this.view = view;
     this.config = config;
-    this.router = router;
-    this.partition = partition;
+    this.leaseRequester = leaseRequester;
     this.appliedIndex = appliedIndex;
   }
 
@@ -94,12 +87,7 @@ public final class LeaseHolder {
     Lease requested = Lease.startNow(loop, config.leaseMillis());
     Futures.onComplete(
         loop,
-        router
-            .callLeader(
-                partition,
-                LeaseGrantor.REQUEST_LEASE,
-                new LeaseGrantor.Request(view.getLocalNode()))
-            .thenCompose(grant -> appliedIndex.awaitIndex(grant.index())),
+        leaseRequester.get().thenCompose(appliedIndex::awaitIndex),
         _ -> {
           lease = requested;
           sendNextRequest();

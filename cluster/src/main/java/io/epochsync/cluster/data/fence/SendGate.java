@@ -5,11 +5,10 @@ import static java.util.Objects.requireNonNull;
 import io.epochsync.cluster.api.GatedResponse;
 import io.epochsync.cluster.api.ResponseChannel;
 import io.epochsync.cluster.api.Transmission;
-import io.epochsync.cluster.data.DataPlaneConfig;
-import io.epochsync.cluster.data.replica.AppliedIndexWaiters;
+import io.epochsync.cluster.data.admission.DataPlaneConfig;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
-import io.epochsync.core.cursor.PageScope;
+import io.epochsync.core.page.PageScope;
 import io.epochsync.core.team.Team;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -33,7 +32,7 @@ public final class SendGate {
   /** The rest of a lease that is kept for aborting its transmissions. */
   private static final long RESERVED_LEASE_MILLIS = DRAIN_MILLIS + LEASE_CHECK_MILLIS;
 
-  final AdministratorCache administrators = new AdministratorCache();
+  public final AdministratorCache administrators = new AdministratorCache();
 
   private final EventLoop loop;
   private final DataPlaneConfig config;
@@ -68,7 +67,7 @@ public final class SendGate {
 
   /**
    * Sends {@code response} and takes over its {@code memory}, unless the gate is closed, {@code
-   * scope} is no longer visible, or the reader needs {@link SuspensionFence#authorizeReader}.
+   * scope} is no longer visible, or the reader needs {@code SuspensionFence.authorizeReader}.
    */
   public boolean trySend(
       GatedResponse response,
@@ -127,7 +126,7 @@ public final class SendGate {
   }
 
   /** Completes when no data that was removed up to log {@code index} can leave this node. */
-  CompletableFuture<?> awaitClear(long index) {
+  public CompletableFuture<?> awaitClear(long index) {
     fencedIndex = Math.max(fencedIndex, index);
     return activeByTeam.isEmpty()
         ? awaitDrained()

@@ -1,14 +1,14 @@
 package io.epochsync.cluster.data.maintenance;
 
-import io.epochsync.cluster.data.BulkLoad;
+import io.epochsync.cluster.data.admission.BulkLoad;
 import io.epochsync.cluster.data.replica.PartitionReplica;
-import io.epochsync.cluster.data.sync.SharedBuilds;
+import io.epochsync.cluster.data.replica.SharedBuilds;
 import io.epochsync.consensus.RaftHost;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
-import io.epochsync.core.cursor.PagePlanner;
 import io.epochsync.core.memory.Payload;
 import io.epochsync.core.model.PartitionTable;
+import io.epochsync.core.page.PagePlanner;
 import io.epochsync.core.partition.Partition;
 import io.epochsync.core.team.SharedBuild;
 import io.epochsync.core.team.Team;
@@ -45,7 +45,7 @@ public final class CacheWarmer {
   private static final long RECHECK_MILLIS = 30_000;
 
   /** A wave lasts while access changes in more than this part of the teams per second. */
-  private static final double WAVE_TEAM_FRACTION_PER_SECOND = 0.15;
+  private static final double BURST_TEAM_FRACTION_PER_SECOND = 0.15;
 
   /** States get this part of the cache in equal shares, and blocks the rest by feed length. */
   private static final double STATE_FRACTION = 0.25;
@@ -62,7 +62,7 @@ public final class CacheWarmer {
   private long totalChangeCount;
   private int remainingPacedBuilds;
   private int runningBuildCount;
-  private boolean isInWave;
+  private boolean isInReassignmentBurst;
   private boolean isTaskScheduled;
 
   /** Few tablets need the older half of a feed, so it waits for the newer halves of all teams. */
@@ -116,8 +116,8 @@ public final class CacheWarmer {
     this.bulkLoad = bulkLoad;
   }
 
-  public boolean isInWave() {
-    return isInWave;
+  public boolean isInReassignmentBurst() {
+    return isInReassignmentBurst;
   }
 
   public void schedule() {
@@ -135,11 +135,12 @@ public final class CacheWarmer {
       target.observedEpoch = target.team.getAccessEpoch();
     }
     double elapsedSeconds = Math.min(1, (nowMillis - lastCheckMillis) / 1e3);
-    isInWave = changedCount > 1 + WAVE_TEAM_FRACTION_PER_SECOND * elapsedSeconds * targets.size();
+    isInReassignmentBurst =
+        changedCount > 1 + BURST_TEAM_FRACTION_PER_SECOND * elapsedSeconds * targets.size();
     lastCheckMillis = nowMillis;
     remainingPacedBuilds = PACED_BUILDS_PER_CHECK;
     for (Target target : targets.values()) {
-      if (target.observedEpoch != (isInWave ? target.statesEpoch : target.blocksEpoch)
+      if (target.observedEpoch != (isInReassignmentBurst ? target.statesEpoch : target.blocksEpoch)
           || nowMillis - target.completionMillis > RECHECK_MILLIS) {
         waitingTargets.add(target);
       }
@@ -193,7 +194,7 @@ public final class CacheWarmer {
       return null;
     }
     Stage stage = Stage.ALL_BLOCKS;
-    if (isInWave) {
+    if (isInReassignmentBurst) {
       stage = Stage.STATES;
     } else if (!target.isPaced() && target.newerBlocksEpoch != team.getAccessEpoch()) {
       stage = Stage.NEWER_BLOCKS;
@@ -202,7 +203,8 @@ public final class CacheWarmer {
     long stateBytes = (long) (budgetBytes * STATE_FRACTION / targets.size());
     Deque<SharedBuild<Payload>> missing =
         new ArrayDeque<>(
-            PagePlanner.listGainedStates(team, isInWave ? target.statesEpoch : -1, stateBytes));
+            PagePlanner.listGainedStates(
+                team, isInReassignmentBurst ? target.statesEpoch : -1, stateBytes));
     if (stage != Stage.STATES) {
       double share = Math.min(1, target.countChanges() / (totalChangeCount + 1.0));
       List<SharedBuild<Payload>> blocks =

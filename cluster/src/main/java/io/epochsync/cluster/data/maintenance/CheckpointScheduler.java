@@ -1,12 +1,12 @@
 package io.epochsync.cluster.data.maintenance;
 
-import io.epochsync.cluster.SchedulingDecision;
-import io.epochsync.cluster.data.BulkLoad;
-import io.epochsync.cluster.data.DataPlaneConfig;
-import io.epochsync.cluster.data.DecisionCounter;
+import io.epochsync.cluster.data.admission.BulkLoad;
+import io.epochsync.cluster.data.admission.DataPlaneConfig;
+import io.epochsync.cluster.data.admission.DecisionCounter;
 import io.epochsync.cluster.data.replica.CheckpointBacklog;
 import io.epochsync.cluster.data.replica.PartitionReplica;
 import io.epochsync.cluster.data.replica.PartitionStateMachine;
+import io.epochsync.cluster.runtime.SchedulingDecision;
 import io.epochsync.consensus.RaftHost;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;

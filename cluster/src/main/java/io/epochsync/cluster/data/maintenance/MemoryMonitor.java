@@ -1,13 +1,13 @@
 package io.epochsync.cluster.data.maintenance;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
-import io.epochsync.cluster.MemoryGrant;
-import io.epochsync.cluster.MemoryPool;
-import io.epochsync.cluster.data.AdmissionQueue;
-import io.epochsync.cluster.data.DataPlaneConfig;
+import io.epochsync.cluster.data.admission.AdmissionQueue;
+import io.epochsync.cluster.data.admission.DataPlaneConfig;
 import io.epochsync.cluster.data.fence.PageMemory;
 import io.epochsync.cluster.data.replica.PartitionReplica;
-import io.epochsync.cluster.data.sync.SharedBuilds;
+import io.epochsync.cluster.data.replica.SharedBuilds;
+import io.epochsync.cluster.runtime.MemoryGrant;
+import io.epochsync.cluster.runtime.MemoryPool;
 import io.epochsync.consensus.RaftHost;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.core.model.PartitionTable;
@@ -35,8 +35,8 @@ public final class MemoryMonitor {
       SharedBuilds builds,
       StateCaches caches,
       PageMemory pageMemory,
-      AdmissionQueue smallExports,
-      AdmissionQueue largeExports) {
+      AdmissionQueue smallHandoffs,
+      AdmissionQueue largeHandoffs) {
     this.loop = loop;
     this.replicas = replicas;
     this.builds = builds;
@@ -49,8 +49,8 @@ public final class MemoryMonitor {
     pool.trackUsage(MemoryGrant.IMAGES, caches.images()::getUsedBytes);
     pool.trackUsage(MemoryGrant.CHECKPOINTS, this::sumBufferedBytes);
 
-    pool.trackUsage(MemoryGrant.TRANSFERS, smallExports::getRunningWeight);
-    pool.trackUsage(MemoryGrant.TRANSFERS, largeExports::getRunningWeight);
+    pool.trackUsage(MemoryGrant.TRANSFERS, smallHandoffs::getRunningWeight);
+    pool.trackUsage(MemoryGrant.TRANSFERS, largeHandoffs::getRunningWeight);
     pool.trackUsage(MemoryGrant.LOG, () -> host.getLogStatus().cachedBytes());
     pool.trackUsage(MemoryGrant.PAGES, pageMemory::getUsedBytes);
     if (isHeapPreTouched()) {

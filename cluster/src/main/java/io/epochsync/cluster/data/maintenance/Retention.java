@@ -2,12 +2,12 @@ package io.epochsync.cluster.data.maintenance;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.epochsync.cluster.RpcTypes;
 import io.epochsync.cluster.api.CommandDeadline;
-import io.epochsync.cluster.data.DataPlaneConfig;
+import io.epochsync.cluster.data.admission.DataPlaneConfig;
 import io.epochsync.cluster.data.replica.CommandQueue;
+import io.epochsync.cluster.data.replica.PartitionCall;
 import io.epochsync.cluster.data.replica.PartitionReplica;
-import io.epochsync.cluster.data.routing.PartitionCall;
+import io.epochsync.cluster.runtime.RpcTypes;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.command.Command;
@@ -25,16 +25,16 @@ import java.util.function.ToLongFunction;
 
 /** Moves tombstone horizons, on request and as changes outlive the retention period. */
 public final class Retention {
-  public static final PartitionCall<Request, Answer> TRUNCATE =
+  public static final PartitionCall<Request, Response> TRUNCATE =
       PartitionCall.create(
-          RpcTypes.TRUNCATE_FEEDS, Request.class, Answer.class, Retention::truncateFeeds);
+          RpcTypes.TRUNCATE_FEEDS, Request.class, Response.class, Retention::truncateFeeds);
 
   private static final long INTERVAL_MILLIS = 600_000;
 
   /** With {@code isDryRun}, the answer says whether changes would be dropped. */
   public record Request(long beforeMillis, boolean isDryRun, CommandDeadline deadline) {}
 
-  public record Answer(boolean hasDroppedChanges) {}
+  public record Response(boolean hasDroppedChanges) {}
 
   /** A feed or an export log. {@code search} finds its new horizon on any thread. */
   private record Log(
@@ -64,7 +64,7 @@ public final class Retention {
   }
 
   /** The leader turns the time into offsets, so that applying the commands reads no block. */
-  private static CompletableFuture<Answer> truncateFeeds(
+  private static CompletableFuture<Response> truncateFeeds(
       PartitionReplica replica, Request request) {
     CommandQueue commands = replica.getLeadership().commands;
     return replica
@@ -85,7 +85,7 @@ public final class Retention {
                                             .commit(log.truncation.apply(offset), request.deadline)
                                             .thenApply(_ -> true)
                                         : completedFuture(offset > log.horizon.getAsLong()))))
-        .thenApply(truncated -> new Answer(truncated.contains(true)));
+        .thenApply(truncated -> new Response(truncated.contains(true)));
   }
 
   private static List<Log> listLogs(Partition state, long beforeMillis) {

@@ -2,10 +2,10 @@ package io.epochsync.cluster.data.maintenance;
 
 import static java.util.stream.Collectors.toSet;
 
-import io.epochsync.cluster.ClusterView;
-import io.epochsync.cluster.data.BulkLoad;
+import io.epochsync.cluster.data.admission.BulkLoad;
 import io.epochsync.cluster.data.replica.PartitionReplica;
 import io.epochsync.cluster.data.routing.PartitionRouter;
+import io.epochsync.cluster.spi.ClusterView;
 import io.epochsync.consensus.RaftHost;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;

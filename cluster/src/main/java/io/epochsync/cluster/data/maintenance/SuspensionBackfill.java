@@ -2,15 +2,15 @@ package io.epochsync.cluster.data.maintenance;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.epochsync.cluster.ClusterView;
 import io.epochsync.cluster.data.replica.PartitionLeader;
 import io.epochsync.cluster.data.replica.PartitionReplica;
 import io.epochsync.cluster.data.routing.Directories;
+import io.epochsync.cluster.spi.ClusterView;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
-import io.epochsync.core.directory.AccessOperation;
+import io.epochsync.core.access.AccessOperation;
+import io.epochsync.core.access.Target;
 import io.epochsync.core.directory.Directory;
-import io.epochsync.core.directory.Target;
 import io.epochsync.core.model.FeatureLevel;
 import io.epochsync.core.model.PartitionTable;
 import java.util.HashSet;

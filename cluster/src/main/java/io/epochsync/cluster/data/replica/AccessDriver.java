@@ -1,19 +1,17 @@
 package io.epochsync.cluster.data.replica;
 
-import io.epochsync.cluster.RpcTypes;
 import io.epochsync.cluster.api.CommandDeadline;
-import io.epochsync.cluster.data.AdmissionQueue;
-import io.epochsync.cluster.data.DataPlaneConfig;
-import io.epochsync.cluster.data.fence.FenceTracker;
-import io.epochsync.cluster.data.routing.PartitionCall;
+import io.epochsync.cluster.data.admission.AdmissionQueue;
+import io.epochsync.cluster.data.admission.DataPlaneConfig;
+import io.epochsync.cluster.runtime.RpcTypes;
 import io.epochsync.consensus.UnavailableException;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.FailureLog;
 import io.epochsync.consensus.runtime.Futures;
+import io.epochsync.core.access.AccessOperation;
+import io.epochsync.core.access.AccessOutcome;
+import io.epochsync.core.access.AccessResult;
 import io.epochsync.core.command.Command;
-import io.epochsync.core.directory.AccessOperation;
-import io.epochsync.core.directory.AccessOutcome;
-import io.epochsync.core.directory.AccessResult;
 import io.epochsync.core.directory.Directory;
 import io.epochsync.core.model.TeamRef;
 import java.util.LinkedHashMap;
@@ -157,7 +155,7 @@ public final class AccessDriver {
           default -> List.of();
         };
     return Futures.callAll(peers, leader.sequences::awaitComparison)
-        .thenCompose(_ -> replica.view.renewCopyMarkers());
+        .thenCompose(_ -> replica.view.renewCloneMarkers());
   }
 
   private static boolean canRemoveAccess(AccessOperation operation) {

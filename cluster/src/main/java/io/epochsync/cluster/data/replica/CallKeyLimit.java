@@ -1,7 +1,7 @@
 package io.epochsync.cluster.data.replica;
 
 import io.epochsync.cluster.api.AdminCall.KeyShare;
-import io.epochsync.cluster.data.DataPlaneConfig;
+import io.epochsync.cluster.data.admission.DataPlaneConfig;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.core.command.Command;
 import io.epochsync.core.directory.CallLedger;

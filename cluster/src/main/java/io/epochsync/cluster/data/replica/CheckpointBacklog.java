@@ -1,6 +1,6 @@
 package io.epochsync.cluster.data.replica;
 
-import io.epochsync.cluster.data.DataPlaneConfig;
+import io.epochsync.cluster.data.admission.DataPlaneConfig;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.core.model.PartitionTable;
 import io.epochsync.core.store.Cache;

@@ -3,26 +3,26 @@ package io.epochsync.cluster.data.replica;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import io.epochsync.cluster.ClusterView;
 import io.epochsync.cluster.api.CommandDeadline;
 import io.epochsync.cluster.api.RequestDeadline;
 import io.epochsync.cluster.api.WriteCost;
 import io.epochsync.cluster.control.state.InconsistencyRecord;
-import io.epochsync.cluster.data.BulkWriteScheduler;
-import io.epochsync.cluster.data.CopyAdmission;
-import io.epochsync.cluster.data.DeviceQuota;
-import io.epochsync.cluster.data.HeldWriteQuota;
-import io.epochsync.cluster.data.ShortageGuard;
+import io.epochsync.cluster.data.admission.BulkWriteScheduler;
+import io.epochsync.cluster.data.admission.DeviceQuota;
+import io.epochsync.cluster.data.admission.FanOutAdmission;
+import io.epochsync.cluster.data.admission.HeldWriteQuota;
+import io.epochsync.cluster.data.admission.ShortageGuard;
+import io.epochsync.cluster.spi.ClusterView;
 import io.epochsync.consensus.RaftGroup;
 import io.epochsync.consensus.UnavailableException;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
+import io.epochsync.core.access.AccessOperation;
 import io.epochsync.core.command.Authority;
 import io.epochsync.core.command.Command;
 import io.epochsync.core.command.CommandResult;
 import io.epochsync.core.command.LogEntry;
 import io.epochsync.core.command.WriteOutcome;
-import io.epochsync.core.directory.AccessOperation;
 import io.epochsync.core.export.RestoreItem;
 import io.epochsync.core.partition.Reservation;
 import io.epochsync.core.partition.StoredReleases;
@@ -70,7 +70,7 @@ public final class CommandQueue {
   private final ShortageGuard shortages;
 
   private final BiFunction<Command, CompletableFuture<CommandResult>, CompletableFuture<?>>
-      awaitCopies;
+      awaitFanOut;
   private final CallKeyLimit callKeys;
   private final PartitionReplica replica;
   private final Deque<Pending> queue = new ArrayDeque<>();
@@ -86,7 +86,7 @@ public final class CommandQueue {
       long weight,
       CommandDeadline deadline,
       Reservation reservation,
-      CopyAdmission.@Nullable Grant diskSpace,
+      FanOutAdmission.@Nullable Grant diskSpace,
       CompletableFuture<CommandResult> result) {
     /** Call it only if the command has certainly not entered the log. */
     void cancelReservations() {
@@ -103,7 +103,7 @@ public final class CommandQueue {
       BulkWriteScheduler bulkWrites,
       DeviceQuota heldWriteQuota,
       ShortageGuard shortages,
-      BiFunction<Command, CompletableFuture<CommandResult>, CompletableFuture<?>> awaitCopies,
+      BiFunction<Command, CompletableFuture<CommandResult>, CompletableFuture<?>> awaitFanOut,
       CallKeyLimit callKeys,
       PartitionReplica replica) {
     this.loop = loop;
@@ -111,7 +111,7 @@ public final class CommandQueue {
     this.bulkWrites = bulkWrites;
     this.heldWriteQuota = heldWriteQuota;
     this.shortages = shortages;
-    this.awaitCopies = awaitCopies;
+    this.awaitFanOut = awaitFanOut;
     this.callKeys = callKeys;
     this.replica = replica;
   }
@@ -282,10 +282,10 @@ public final class CommandQueue {
       return failedFuture(excess);
     }
     byte[] encoded = Command.CODEC.encode(command);
-    CopyAdmission.Grant diskSpace;
+    FanOutAdmission.Grant diskSpace;
     try {
       requireEntrySpace(encoded);
-      diskSpace = shortages.copies.reserveSpace(replica.partition, reservation.getCopies());
+      diskSpace = shortages.fanOuts.reserveSpace(replica.partition, reservation.getFanOuts());
     } catch (ApiException refusal) {
       reservation.cancelDecisions();
       return failedFuture(refusal);
@@ -304,7 +304,7 @@ public final class CommandQueue {
             diskSpace,
             new CompletableFuture<>());
     if (diskSpace != null) {
-      diskSpace.releaseAfter(awaitCopies.apply(command, pending.result));
+      diskSpace.releaseAfter(awaitFanOut.apply(command, pending.result));
     }
     queue.add(pending);
     scheduleFlush();

@@ -3,27 +3,24 @@ package io.epochsync.cluster.data.replica;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import io.epochsync.cluster.ClusterView;
-import io.epochsync.cluster.RpcTypes;
-import io.epochsync.cluster.data.AdmissionQueue;
-import io.epochsync.cluster.data.CopyAdmission;
-import io.epochsync.cluster.data.DataPlaneConfig;
-import io.epochsync.cluster.data.fence.LeaseGrantor;
-import io.epochsync.cluster.data.routing.PartitionCall;
-import io.epochsync.cluster.data.routing.PartitionRouter;
+import io.epochsync.cluster.data.admission.AdmissionQueue;
+import io.epochsync.cluster.data.admission.DataPlaneConfig;
+import io.epochsync.cluster.data.admission.FanOutAdmission;
+import io.epochsync.cluster.runtime.RpcTypes;
+import io.epochsync.cluster.spi.ClusterView;
 import io.epochsync.consensus.UnavailableException;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.FailureLog;
 import io.epochsync.consensus.runtime.Futures;
+import io.epochsync.core.access.Target;
 import io.epochsync.core.command.Command;
 import io.epochsync.core.command.CommandResult;
-import io.epochsync.core.directory.Target;
 import io.epochsync.core.message.HandoffKey;
 import io.epochsync.core.message.OutboxPosition;
-import io.epochsync.core.partition.Copies;
+import io.epochsync.core.partition.FanOut;
 import io.epochsync.core.patient.ContentChunk;
-import io.epochsync.core.patient.ContentExport;
 import io.epochsync.core.patient.Handoff;
+import io.epochsync.core.patient.HandoffContent;
 import io.epochsync.core.patient.PatientCopy;
 import io.epochsync.protocol.ApiException;
 import java.util.ArrayList;
@@ -64,11 +61,11 @@ public final class HandoffSender {
   private static final long STALL_MILLIS = 2_000;
 
   private final EventLoop loop;
-  private final PartitionRouter router;
+  private final LeaderCaller router;
   private final ClusterView view;
-  private final AdmissionQueue smallExports;
-  private final AdmissionQueue largeExports;
-  private final CopyAdmission copyAdmission;
+  private final AdmissionQueue smallHandoffs;
+  private final AdmissionQueue largeHandoffs;
+  private final FanOutAdmission fanOutAdmission;
   private final FailureLog failures;
   private final StalledDestinations stalledDestinations;
   private final PartitionReplica replica;
@@ -83,10 +80,10 @@ public final class HandoffSender {
       EventLoop loop,
       ClusterView view,
       DataPlaneConfig config,
-      PartitionRouter router,
-      AdmissionQueue smallExports,
-      AdmissionQueue largeExports,
-      CopyAdmission copyAdmission,
+      LeaderCaller router,
+      AdmissionQueue smallHandoffs,
+      AdmissionQueue largeHandoffs,
+      FanOutAdmission fanOutAdmission,
       StalledDestinations stalledDestinations,
       PartitionReplica replica,
       CommandQueue commands,
@@ -95,9 +92,9 @@ public final class HandoffSender {
     this.loop = loop;
     this.view = view;
     this.router = router;
-    this.smallExports = smallExports;
-    this.largeExports = largeExports;
-    this.copyAdmission = copyAdmission;
+    this.smallHandoffs = smallHandoffs;
+    this.largeHandoffs = largeHandoffs;
+    this.fanOutAdmission = fanOutAdmission;
     failures = new FailureLog(loop, "A handoff of partition " + replica.partition);
     this.stalledDestinations = stalledDestinations;
     this.replica = replica;
@@ -236,9 +233,9 @@ public final class HandoffSender {
               });
     }
 
-    private CopyAdmission.HandoffStep reserveSpace(PatientCopy.Role role, long byteCount) {
-      return copyAdmission.reserveHandoffSpace(
-          new Copies(
+    private FanOutAdmission.HandoffStep reserveSpace(PatientCopy.Role role, long byteCount) {
+      return fanOutAdmission.reserveHandoffSpace(
+          new FanOut(
               listRecipients(role).stream().map(Handoff.Recipient::team).toList(), byteCount),
           MAX_CONCURRENT_RECIPIENTS,
           isUrgent,
@@ -268,7 +265,7 @@ public final class HandoffSender {
       return Futures.callAll(listRecipients(role), this::awaitRecipient)
           .thenCompose(_ -> fence)
           .thenCompose(
-              _ -> useSourceCopy(copy -> queueExport(role, ContentExport.estimateBytes(copy))));
+              _ -> useSourceCopy(copy -> queueContent(role, HandoffContent.estimateBytes(copy))));
     }
 
     private CompletableFuture<?> awaitRecipient(Handoff.Recipient recipient) {
@@ -279,17 +276,17 @@ public final class HandoffSender {
               _ -> stalledDestinations.awaitRecovery(partition, () -> stageChunk(recipient, null)));
     }
 
-    private CompletableFuture<Void> queueExport(PatientCopy.Role role, long byteCount) {
+    private CompletableFuture<Void> queueContent(PatientCopy.Role role, long byteCount) {
       boolean isSmall = byteCount <= MAX_SMALL_EXPORT_BYTES;
       EventLoop.Priority priority =
           isSmall ? EventLoop.Priority.URGENT : EventLoop.Priority.MAINTENANCE;
-      AdmissionQueue queue = isSmall ? smallExports : largeExports;
+      AdmissionQueue queue = isSmall ? smallHandoffs : largeHandoffs;
       return queue.submit(
           byteCount,
           () ->
               hasStalledRecipient(role)
                   ? completedFuture(null)
-                  : useSourceCopy(copy -> exportCopy(copy, role, priority, queue)));
+                  : useSourceCopy(copy -> readContent(copy, role, priority, queue)));
     }
 
     private boolean hasStalledRecipient(PatientCopy.Role role) {
@@ -297,16 +294,16 @@ public final class HandoffSender {
           .anyMatch(recipient -> stalledDestinations.contains(recipient.team().partition()));
     }
 
-    private CompletableFuture<Void> exportCopy(
+    private CompletableFuture<Void> readContent(
         PatientCopy copy,
         PatientCopy.Role role,
         EventLoop.Priority priority,
         AdmissionQueue queue) {
-      ContentExport export = new ContentExport(copy, role);
+      HandoffContent export = new HandoffContent(copy, role);
       return replica
           .store
           .runJob(priority, store -> export.readChunks(store, chunkBytes))
-          .thenCompose(chunks -> sendExport(role, chunks, queue));
+          .thenCompose(chunks -> sendContent(role, chunks, queue));
     }
 
     /** Skips {@code task} if a command of an earlier leader has ended the handoff. */
@@ -328,13 +325,13 @@ public final class HandoffSender {
               });
     }
 
-    private CompletableFuture<Void> sendExport(
+    private CompletableFuture<Void> sendContent(
         PatientCopy.Role role, List<ContentChunk> chunks, AdmissionQueue queue) {
       if (listRecipients(role).isEmpty() || chunks.isEmpty()) {
         return completedFuture(null);
       }
       long byteCount = chunks.stream().mapToLong(ContentChunk::countBytes).sum();
-      CopyAdmission.HandoffStep step;
+      FanOutAdmission.HandoffStep step;
       try {
         step = reserveSpace(role, byteCount);
       } catch (ApiException refusal) {
@@ -351,7 +348,7 @@ public final class HandoffSender {
                       .thenApply(_ -> remaining.remove(recipient)));
       // A failed transfer sends nothing more, and its repeat reserves again.
       step.grant.releaseAfter(transfers.handle((_, _) -> true));
-      return transfers.thenCompose(_ -> sendExport(role, chunks, queue));
+      return transfers.thenCompose(_ -> sendContent(role, chunks, queue));
     }
 
     /**
@@ -373,7 +370,7 @@ public final class HandoffSender {
     private final class Transfer {
       private final Handoff.Recipient recipient;
       private final AdmissionQueue queue;
-      private final CopyAdmission.HandoffStep step;
+      private final FanOutAdmission.HandoffStep step;
       private final CompletableFuture<Void> adoption = new CompletableFuture<>();
       private List<ContentChunk> chunks;
       private EventLoop.@Nullable Timer stallTimer;
@@ -382,7 +379,7 @@ public final class HandoffSender {
           Handoff.Recipient recipient,
           List<ContentChunk> chunks,
           AdmissionQueue queue,
-          CopyAdmission.HandoffStep step) {
+          FanOutAdmission.HandoffStep step) {
         this.step = step;
         this.recipient = recipient;
         this.chunks = chunks;

@@ -3,9 +3,8 @@ package io.epochsync.cluster.data.replica;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import io.epochsync.cluster.ClusterView;
-import io.epochsync.cluster.data.AdmissionQueue;
-import io.epochsync.cluster.data.routing.PartitionRouter;
+import io.epochsync.cluster.data.admission.AdmissionQueue;
+import io.epochsync.cluster.spi.ClusterView;
 import io.epochsync.consensus.UnavailableException;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.FailureLog;
@@ -48,7 +47,7 @@ public final class OutboxShipper {
   private static final long RETRY_DELAY_MILLIS = 50;
 
   private final EventLoop loop;
-  private final PartitionRouter router;
+  private final LeaderCaller router;
   private final AdmissionQueue largeBatches;
   private final StoreJobs store;
   private final CommandQueue commands;
@@ -103,7 +102,7 @@ public final class OutboxShipper {
   OutboxShipper(
       EventLoop loop,
       ClusterView view,
-      PartitionRouter router,
+      LeaderCaller router,
       AdmissionQueue largeBatches,
       StoreJobs store,
       CommandQueue commands) {

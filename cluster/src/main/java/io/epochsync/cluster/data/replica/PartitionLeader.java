@@ -2,21 +2,16 @@ package io.epochsync.cluster.data.replica;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.epochsync.cluster.ClusterView;
-import io.epochsync.cluster.RpcTypes;
 import io.epochsync.cluster.api.AdminCall;
 import io.epochsync.cluster.api.CommandDeadline;
 import io.epochsync.cluster.api.RequestDeadline;
-import io.epochsync.cluster.data.AdmissionQueue;
-import io.epochsync.cluster.data.BulkWriteScheduler;
-import io.epochsync.cluster.data.DataPlaneConfig;
-import io.epochsync.cluster.data.DeviceQuota;
-import io.epochsync.cluster.data.ShortageGuard;
-import io.epochsync.cluster.data.erasure.SweepCoordinator;
-import io.epochsync.cluster.data.fence.FenceTracker;
-import io.epochsync.cluster.data.fence.LeaseGrantor;
-import io.epochsync.cluster.data.routing.PartitionCall;
-import io.epochsync.cluster.data.routing.PartitionRouter;
+import io.epochsync.cluster.data.admission.AdmissionQueue;
+import io.epochsync.cluster.data.admission.BulkWriteScheduler;
+import io.epochsync.cluster.data.admission.DataPlaneConfig;
+import io.epochsync.cluster.data.admission.DeviceQuota;
+import io.epochsync.cluster.data.admission.ShortageGuard;
+import io.epochsync.cluster.runtime.RpcTypes;
+import io.epochsync.cluster.spi.ClusterView;
 import io.epochsync.consensus.PeerRpc;
 import io.epochsync.consensus.UnavailableException;
 import io.epochsync.consensus.runtime.EventLoop;
@@ -25,6 +20,8 @@ import io.epochsync.core.command.Command;
 import io.epochsync.core.command.CommandResult;
 import io.epochsync.core.model.PartitionTable;
 import io.epochsync.protocol.ApiException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -61,7 +58,7 @@ public final class PartitionLeader {
   public final FenceTracker fences;
   final SequenceCheck sequences;
   final AccessDriver access;
-  public final @Nullable SweepCoordinator sweeps;
+  private final List<LeaderTask> tasks = new ArrayList<>();
 
   private final PartitionReplica replica;
   private final CallKeyLimit callKeys;
@@ -72,11 +69,11 @@ public final class PartitionLeader {
       ClusterView view,
       DataPlaneConfig config,
       PartitionTable<PartitionReplica> replicas,
-      PartitionRouter router,
+      LeaderCaller router,
       BulkWriteScheduler bulkWrites,
       AdmissionQueue purges,
-      AdmissionQueue smallExports,
-      AdmissionQueue largeExports,
+      AdmissionQueue smallHandoffs,
+      AdmissionQueue largeHandoffs,
       AdmissionQueue outboxBatches,
       DeviceQuota heldWriteQuota,
       ShortageGuard shortages,
@@ -91,7 +88,7 @@ public final class PartitionLeader {
             bulkWrites,
             heldWriteQuota,
             shortages,
-            this::awaitCopies,
+            this::awaitFanOut,
             callKeys,
             replica);
     pushes = new RunningPushes(loop, this::executePush);
@@ -105,24 +102,14 @@ public final class PartitionLeader {
             view,
             config,
             router,
-            smallExports,
-            largeExports,
-            shortages.copies,
+            smallHandoffs,
+            largeHandoffs,
+            shortages.fanOuts,
             stalledDestinations,
             replica,
             commands,
             shipper,
             leases);
-    sweeps =
-        replica.partition == SweepCoordinator.PARTITION
-            ? new SweepCoordinator(
-                loop,
-                rpc,
-                view,
-                router,
-                replica.getState().getDirectory().getPurgeLedger(),
-                commands)
-            : null;
     access =
         new AccessDriver(
             loop,
@@ -138,6 +125,16 @@ public final class PartitionLeader {
     callKeys.scheduleExpiry();
   }
 
+  /** Keeps {@code task} until the end of this term. */
+  public void addTask(LeaderTask task) {
+    tasks.add(task);
+  }
+
+  /** Returns the task of {@code type}, which must have been added. */
+  public <T extends LeaderTask> T getTask(Class<T> type) {
+    return tasks.stream().filter(type::isInstance).map(type::cast).findFirst().orElseThrow();
+  }
+
   /** Fails everything that waits for this term. */
   void close() {
     UnavailableException failure = new UnavailableException("the partition's leader has changed");
@@ -148,9 +145,7 @@ public final class PartitionLeader {
     leases.close();
     callKeys.close();
     access.close(failure);
-    if (sweeps != null) {
-      sweeps.close();
-    }
+    tasks.forEach(LeaderTask::close);
   }
 
   /**
@@ -205,7 +200,7 @@ public final class PartitionLeader {
   }
 
   /** Completes when every team has the data that {@code command} adds. */
-  private CompletableFuture<?> awaitCopies(
+  private CompletableFuture<?> awaitFanOut(
       Command command, CompletableFuture<CommandResult> commit) {
     return command instanceof Command.SubmitCall call
         ? access.awaitRequest(call.submit().request().id(), commit)

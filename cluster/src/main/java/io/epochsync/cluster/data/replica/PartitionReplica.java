@@ -2,28 +2,25 @@ package io.epochsync.cluster.data.replica;
 
 import static java.util.Objects.requireNonNull;
 
-import io.epochsync.cluster.ClusterView;
-import io.epochsync.cluster.DataPlane;
-import io.epochsync.cluster.data.BulkLoad;
-import io.epochsync.cluster.data.DataPlaneConfig;
-import io.epochsync.cluster.data.DecisionCounter;
-import io.epochsync.cluster.data.erasure.ShardEraser;
+import io.epochsync.cluster.data.admission.BulkLoad;
+import io.epochsync.cluster.data.admission.DataPlaneConfig;
+import io.epochsync.cluster.data.admission.DecisionCounter;
+import io.epochsync.cluster.data.admission.LoadAdmission;
+import io.epochsync.cluster.data.fence.AppliedIndexWaiters;
 import io.epochsync.cluster.data.fence.LeaseHolder;
 import io.epochsync.cluster.data.fence.PageMemory;
 import io.epochsync.cluster.data.fence.SendGate;
-import io.epochsync.cluster.data.routing.PartitionCall;
-import io.epochsync.cluster.data.routing.PartitionRouter;
-import io.epochsync.cluster.data.sync.SharedBuilds;
-import io.epochsync.cluster.data.sync.TeamWatchers;
+import io.epochsync.cluster.spi.ClusterView;
+import io.epochsync.cluster.spi.DataPlane;
 import io.epochsync.consensus.RaftGroup;
 import io.epochsync.consensus.runtime.EventLoop;
+import io.epochsync.core.access.AccessOutcome;
 import io.epochsync.core.command.Command;
-import io.epochsync.core.cursor.PageScope;
-import io.epochsync.core.directory.AccessOutcome;
 import io.epochsync.core.directory.Directory;
 import io.epochsync.core.message.Outbox;
 import io.epochsync.core.model.Hashes;
 import io.epochsync.core.model.PartitionTable;
+import io.epochsync.core.page.PageScope;
 import io.epochsync.core.partition.HeldListing;
 import io.epochsync.core.partition.Partition;
 import io.epochsync.core.partition.PartitionListener;
@@ -34,6 +31,7 @@ import io.epochsync.core.team.Team;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,7 +54,7 @@ public final class PartitionReplica implements DataPlane.Replica, PartitionListe
   final ClusterView view;
   private final PartitionTable<PartitionReplica> replicas;
   private final SharedBuilds builds;
-  private final ShardEraser eraser;
+  private final IntConsumer erasureInvalidator;
   private final Function<PartitionReplica, PartitionLeader> leaderFactory;
   private final PartitionStateMachine stateMachine;
   private @Nullable RaftGroup group;
@@ -71,7 +69,7 @@ public final class PartitionReplica implements DataPlane.Replica, PartitionListe
       DataPlaneConfig config,
       Hashes hashes,
       PartitionTable<PartitionReplica> replicas,
-      PartitionRouter router,
+      LeaderCaller router,
       SharedBuilds builds,
       StateCaches caches,
       LoadAdmission loads,
@@ -79,7 +77,7 @@ public final class PartitionReplica implements DataPlane.Replica, PartitionListe
       CheckpointBacklog backlog,
       BulkLoad bulkLoad,
       DecisionCounter decisions,
-      ShardEraser eraser,
+      IntConsumer erasureInvalidator,
       TeamWatchers.WaiterTotal shardWaiters,
       Function<PartitionReplica, PartitionLeader> leaderFactory,
       int partition,
@@ -88,21 +86,36 @@ public final class PartitionReplica implements DataPlane.Replica, PartitionListe
     this.replicas = replicas;
     this.builds = builds;
     this.pageMemory = pageMemory;
-    this.eraser = eraser;
+    this.erasureInvalidator = erasureInvalidator;
     this.leaderFactory = leaderFactory;
     this.partition = partition;
     this.store = store;
     this.loop = loop;
     appliedIndex = new AppliedIndexWaiters(loop);
     inboxWaiters = new InboxWaiters(loop, this::getState);
-    leases = new LeaseHolder(loop, view, config, router, partition, appliedIndex);
+    leases =
+        new LeaseHolder(
+            loop,
+            config,
+            () -> LeaseGrantor.requestLease(router, partition, view.getLocalNode()),
+            appliedIndex);
     gate = new SendGate(loop, config, leases, appliedIndex);
     watchers = new TeamWatchers(loop, shardWaiters);
     departures = new RecentDepartures(loop);
     loader = new StateLoader(loop, caches, loads, this);
     stateMachine =
         new PartitionStateMachine(
-            loop, view, config, hashes, builds, caches, backlog, bulkLoad, decisions, eraser, this,
+            loop,
+            view,
+            config,
+            hashes,
+            builds,
+            caches,
+            backlog,
+            bulkLoad,
+            decisions,
+            erasureInvalidator,
+            this,
             store);
   }
 
@@ -115,7 +128,7 @@ public final class PartitionReplica implements DataPlane.Replica, PartitionListe
   public void start(RaftGroup raftGroup) {
     group = raftGroup;
     replicas.put(partition, this);
-    eraser.invalidatePartition(partition);
+    erasureInvalidator.accept(partition);
     setLeader(raftGroup.isLeader());
   }
 
@@ -132,7 +145,7 @@ public final class PartitionReplica implements DataPlane.Replica, PartitionListe
   @Override
   public CompletableFuture<Void> close() {
     isClosed = true;
-    eraser.invalidatePartition(partition);
+    erasureInvalidator.accept(partition);
     setLeader(false);
     // The replica answers fences until its gate is empty.
     return CompletableFuture.allOf(store.close(), interruptReads())

@@ -3,13 +3,11 @@ package io.epochsync.cluster.data.replica;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.epochsync.cluster.ClusterView;
-import io.epochsync.cluster.SchedulingDecision;
-import io.epochsync.cluster.data.BulkLoad;
-import io.epochsync.cluster.data.DataPlaneConfig;
-import io.epochsync.cluster.data.DecisionCounter;
-import io.epochsync.cluster.data.erasure.ShardEraser;
-import io.epochsync.cluster.data.sync.SharedBuilds;
+import io.epochsync.cluster.data.admission.BulkLoad;
+import io.epochsync.cluster.data.admission.DataPlaneConfig;
+import io.epochsync.cluster.data.admission.DecisionCounter;
+import io.epochsync.cluster.runtime.SchedulingDecision;
+import io.epochsync.cluster.spi.ClusterView;
 import io.epochsync.consensus.ReplicatedStateMachine;
 import io.epochsync.consensus.UnavailableException;
 import io.epochsync.consensus.runtime.EventLoop;
@@ -31,11 +29,12 @@ import io.epochsync.core.team.BuildCache;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Connects a {@link Partition} to Raft and to its store. Checkpoints, the start of an export and
+ * Connects a {@link Partition} to Raft and to its store. Checkpoints, the start of a snapshot and
  * the installation of a snapshot run one at a time. Owned by the event loop.
  */
 public final class PartitionStateMachine implements ReplicatedStateMachine {
@@ -54,7 +53,7 @@ public final class PartitionStateMachine implements ReplicatedStateMachine {
   private final CheckpointBacklog backlog;
   private final BulkLoad bulkLoad;
   private final DecisionCounter decisions;
-  private final ShardEraser eraser;
+  private final IntConsumer erasureInvalidator;
   private final PartitionReplica replica;
   private final StoreJobs store;
   private @Nullable Partition state;
@@ -66,7 +65,7 @@ public final class PartitionStateMachine implements ReplicatedStateMachine {
   private long checkpointingPageBytes;
   private boolean isInstalling;
   private int openSinkCount;
-  private int exportGeneration;
+  private int snapshotGeneration;
 
   /** The replay cost of all entries that this object has applied, checkpointed and synced. */
   private long appliedCost;
@@ -95,7 +94,7 @@ public final class PartitionStateMachine implements ReplicatedStateMachine {
       CheckpointBacklog backlog,
       BulkLoad bulkLoad,
       DecisionCounter decisions,
-      ShardEraser eraser,
+      IntConsumer erasureInvalidator,
       PartitionReplica replica,
       StoreJobs store) {
     this.loop = loop;
@@ -107,7 +106,7 @@ public final class PartitionStateMachine implements ReplicatedStateMachine {
     this.backlog = backlog;
     this.bulkLoad = bulkLoad;
     this.decisions = decisions;
-    this.eraser = eraser;
+    this.erasureInvalidator = erasureInvalidator;
     this.replica = replica;
     this.store = store;
   }
@@ -174,7 +173,7 @@ public final class PartitionStateMachine implements ReplicatedStateMachine {
               checkpointIndex = durableIndex;
               checkpointCost = appliedCost;
               durableCost = appliedCost;
-              replica.appliedIndex.advance(durableIndex);
+              replica.appliedIndex.advanceIndex(durableIndex);
             });
   }
 
@@ -220,8 +219,8 @@ public final class PartitionStateMachine implements ReplicatedStateMachine {
   }
 
   /** Makes the open snapshots fail, because they can hold rows that have been deleted since. */
-  public void cancelExports() {
-    exportGeneration++;
+  public void cancelSnapshots() {
+    snapshotGeneration++;
   }
 
   @Override
@@ -277,7 +276,7 @@ public final class PartitionStateMachine implements ReplicatedStateMachine {
     entryPrefetch.releaseItems();
     caches.trimAll();
     returnReleasePermit();
-    replica.appliedIndex.advance(index);
+    replica.appliedIndex.advanceIndex(index);
     replica.inboxWaiters.completeWaiters();
     return results;
   }
@@ -333,14 +332,14 @@ public final class PartitionStateMachine implements ReplicatedStateMachine {
                 .thenCompose(
                     index ->
                         store
-                            .runJob(EventLoop.Priority.MAINTENANCE, Store::openExport)
-                            .<SnapshotSource>thenApply(export -> new Source(index, export))));
+                            .runJob(EventLoop.Priority.MAINTENANCE, Store::openSnapshot)
+                            .<SnapshotSource>thenApply(snapshot -> new Source(index, snapshot))));
   }
 
   @Override
   public SnapshotSink receiveSnapshot() {
     openSinkCount++;
-    eraser.invalidatePartition(replica.partition);
+    erasureInvalidator.accept(replica.partition);
     return new Sink();
   }
 
@@ -422,13 +421,13 @@ public final class PartitionStateMachine implements ReplicatedStateMachine {
 
   private final class Source implements SnapshotSource {
     private final long index;
-    private final Store.Export export;
-    private final int generation = exportGeneration;
+    private final Store.Snapshot snapshot;
+    private final int generation = snapshotGeneration;
     private CompletableFuture<byte[]> lastRead = completedFuture(new byte[0]);
 
-    Source(long index, Store.Export export) {
+    Source(long index, Store.Snapshot snapshot) {
       this.index = index;
-      this.export = export;
+      this.snapshot = snapshot;
     }
 
     @Override
@@ -438,19 +437,19 @@ public final class PartitionStateMachine implements ReplicatedStateMachine {
 
     @Override
     public CompletableFuture<byte[]> readChunk() {
-      if (generation != exportGeneration) {
+      if (generation != snapshotGeneration) {
         return Failures.createUnavailable("an erasure sweep has cancelled the snapshot");
       }
       lastRead =
           store
-              .runJob(EventLoop.Priority.MAINTENANCE, _ -> readExport())
+              .runJob(EventLoop.Priority.MAINTENANCE, _ -> readSnapshot())
               .thenCompose(chunk -> chunk);
       return lastRead;
     }
 
-    private CompletableFuture<byte[]> readExport() {
+    private CompletableFuture<byte[]> readSnapshot() {
       try {
-        return completedFuture(export.readChunk());
+        return completedFuture(snapshot.readChunk());
       } catch (IllegalStateException e) {
         return Failures.createUnavailable(String.valueOf(e.getMessage()));
       }
@@ -458,7 +457,7 @@ public final class PartitionStateMachine implements ReplicatedStateMachine {
 
     @Override
     public void close() {
-      Futures.onComplete(loop, lastRead, _ -> export.close(), _ -> export.close());
+      Futures.onComplete(loop, lastRead, _ -> snapshot.close(), _ -> snapshot.close());
     }
   }
 

@@ -2,11 +2,9 @@ package io.epochsync.cluster.data.replica;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.epochsync.cluster.ClusterView;
-import io.epochsync.cluster.RpcTypes;
 import io.epochsync.cluster.control.state.HistoryLoss;
-import io.epochsync.cluster.data.routing.PartitionCall;
-import io.epochsync.cluster.data.routing.PartitionRouter;
+import io.epochsync.cluster.runtime.RpcTypes;
+import io.epochsync.cluster.spi.ClusterView;
 import io.epochsync.consensus.RaftGroup;
 import io.epochsync.consensus.UnavailableException;
 import io.epochsync.consensus.runtime.EventLoop;
@@ -55,7 +53,7 @@ public final class SequenceCheck {
 
   private final EventLoop loop;
   private final ClusterView view;
-  private final PartitionRouter router;
+  private final LeaderCaller router;
   private final PartitionReplica replica;
   private final OutboxShipper shipper;
   private final long waitEndMillis;
@@ -87,7 +85,7 @@ public final class SequenceCheck {
   SequenceCheck(
       EventLoop loop,
       ClusterView view,
-      PartitionRouter router,
+      LeaderCaller router,
       PartitionReplica replica,
       OutboxShipper shipper) {
     this.loop = loop;

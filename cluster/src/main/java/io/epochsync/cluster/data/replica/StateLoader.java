@@ -1,5 +1,6 @@
 package io.epochsync.cluster.data.replica;
 
+import io.epochsync.cluster.data.admission.LoadAdmission;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Failures;
 import io.epochsync.consensus.runtime.Futures;

@@ -2,10 +2,11 @@ package io.epochsync.cluster.data.routing;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.epochsync.cluster.RpcTypes;
 import io.epochsync.cluster.api.AdminCall;
 import io.epochsync.cluster.api.CommandDeadline;
+import io.epochsync.cluster.data.replica.PartitionCall;
 import io.epochsync.cluster.data.replica.PartitionLeader;
+import io.epochsync.cluster.runtime.RpcTypes;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.command.Command;

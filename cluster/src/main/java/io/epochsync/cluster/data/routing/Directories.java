@@ -1,19 +1,21 @@
 package io.epochsync.cluster.data.routing;
 
-import io.epochsync.cluster.RpcTypes;
 import io.epochsync.cluster.api.AdminCall;
 import io.epochsync.cluster.api.Caller;
 import io.epochsync.cluster.data.replica.AccessDriver;
+import io.epochsync.cluster.data.replica.PartitionCall;
+import io.epochsync.cluster.runtime.RpcTypes;
 import io.epochsync.consensus.UnavailableException;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
+import io.epochsync.core.access.AccessOperation;
+import io.epochsync.core.access.AccessOutcome;
+import io.epochsync.core.access.AccessRequest;
+import io.epochsync.core.access.AccessResult;
+import io.epochsync.core.access.Target;
 import io.epochsync.core.command.Command;
-import io.epochsync.core.directory.AccessOperation;
-import io.epochsync.core.directory.AccessOutcome;
-import io.epochsync.core.directory.AccessRequest;
-import io.epochsync.core.directory.AccessResult;
+import io.epochsync.core.directory.Directory;
 import io.epochsync.core.directory.PatientEntry;
-import io.epochsync.core.directory.Target;
 import io.epochsync.core.directory.UserEntry;
 import io.epochsync.core.message.Message;
 import io.epochsync.core.model.Author;
@@ -34,13 +36,20 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads and changes the patient and user directories, on whichever partition holds an entry. */
 public final class Directories {
-  public static final PartitionCall<PatientQuery, PatientAnswer> READ_PATIENTS =
+  public static final PartitionCall<Target, Directory.UserListing> READ_USER_LISTING =
+      PartitionCall.createQuery(
+          RpcTypes.READ_USER_LISTING,
+          Target.class,
+          Directory.UserListing.class,
+          (state, user) -> state.getDirectory().getUser(user.id()));
+
+  public static final PartitionCall<PatientQuery, PatientResponse> READ_PATIENTS =
       PartitionCall.createQuery(
           RpcTypes.READ_PATIENTS,
           PatientQuery.class,
-          PatientAnswer.class,
+          PatientResponse.class,
           (state, query) ->
-              new PatientAnswer(
+              new PatientResponse(
                   query.patients.stream()
                       .map(
                           patient -> new Lookup(patient, state.getDirectory().findPatient(patient)))
@@ -51,22 +60,22 @@ public final class Directories {
           Author.class,
           UserEntry.class,
           (state, author) -> state.getDirectory().getAccess(author));
-  public static final PartitionCall<CallQuery, CallAnswer> FIND_CALL_RESULT =
+  public static final PartitionCall<CallQuery, CallResponse> FIND_CALL_RESULT =
       PartitionCall.createQuery(
           RpcTypes.FIND_CALL_RESULT,
           CallQuery.class,
-          CallAnswer.class,
+          CallResponse.class,
           (state, query) ->
-              new CallAnswer(state.getDirectory().findResult(query.target, query.id)));
+              new CallResponse(state.getDirectory().findResult(query.target, query.id)));
 
-  public static final PartitionCall<HomeQuery, HomeAnswer> FIND_ANNOUNCED_HOME =
+  public static final PartitionCall<HomeQuery, HomeResponse> FIND_ANNOUNCED_HOME =
       PartitionCall.createQuery(
           RpcTypes.FIND_ANNOUNCED_HOME,
           HomeQuery.class,
-          HomeAnswer.class,
+          HomeResponse.class,
           (state, query) -> {
             Message.Announce announcement = state.findAnnouncedHome(query.team, query.patient);
-            return new HomeAnswer(
+            return new HomeResponse(
                 announcement == null
                     ? null
                     : new PatientLocation.Transfer(
@@ -89,15 +98,15 @@ public final class Directories {
 
   record Lookup(String patient, @Nullable PatientEntry entry) {}
 
-  record PatientAnswer(List<Lookup> lookups) {}
+  record PatientResponse(List<Lookup> lookups) {}
 
   record HomeQuery(String team, String patient) {}
 
-  record HomeAnswer(PatientLocation.@Nullable Transfer transfer) {}
+  record HomeResponse(PatientLocation.@Nullable Transfer transfer) {}
 
   record CallQuery(Target target, long id) {}
 
-  record CallAnswer(@Nullable AccessResult result) {}
+  record CallResponse(@Nullable AccessResult result) {}
 
   public Directories(
       EventLoop loop,
@@ -141,7 +150,7 @@ public final class Directories {
         .thenApply(
             answers -> {
               Map<String, PatientEntry> entries = new HashMap<>();
-              for (PatientAnswer answer : answers) {
+              for (PatientResponse answer : answers) {
                 for (Lookup lookup : answer.lookups) {
                   if (lookup.entry != null) {
                     entries.put(lookup.patient, lookup.entry);

@@ -1,6 +1,6 @@
 package io.epochsync.cluster.data.routing;
 
-import io.epochsync.cluster.ClusterView;
+import io.epochsync.cluster.spi.ClusterView;
 import io.epochsync.consensus.RaftGroup;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.core.model.Lists;

@@ -2,10 +2,12 @@ package io.epochsync.cluster.data.routing;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.epochsync.cluster.ClusterView;
 import io.epochsync.cluster.api.ApiCalls;
-import io.epochsync.cluster.data.DataPlaneConfig;
+import io.epochsync.cluster.data.admission.DataPlaneConfig;
+import io.epochsync.cluster.data.replica.LeaderCaller;
+import io.epochsync.cluster.data.replica.PartitionCall;
 import io.epochsync.cluster.data.replica.PartitionReplica;
+import io.epochsync.cluster.spi.ClusterView;
 import io.epochsync.consensus.PeerRpc;
 import io.epochsync.consensus.RaftGroup;
 import io.epochsync.consensus.UnavailableException;
@@ -19,6 +21,7 @@ import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ByteReader;
 import io.epochsync.protocol.ByteWriter;
 import io.epochsync.protocol.ErrorCode;
+import io.epochsync.protocol.MalformedDataException;
 import io.epochsync.protocol.Tag;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -31,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * timeout. A request to a leader on this shard is not serialized. A follower relays a request to a
  * leader that has failed the caller, because only their link may be cut. Owned by the event loop.
  */
-public final class PartitionRouter {
+public final class PartitionRouter implements LeaderCaller {
   private static final long FIRST_ATTEMPT_TIMEOUT_MILLIS = 1_500;
   private static final long MAX_RETRY_DELAY_MILLIS = 80;
 
@@ -121,6 +124,7 @@ public final class PartitionRouter {
         });
   }
 
+  @Override
   public <Q, R> CompletableFuture<R> callLeader(
       int partition, PartitionCall<Q, R> call, Q request) {
     return callLeader(partition, call, request, () -> {});
@@ -132,7 +136,7 @@ public final class PartitionRouter {
     return callLeaderWithFactory(partition, call, () -> completedFuture(request), onUnknownOutcome);
   }
 
-  /** Takes each attempt's request from {@code requestFactory}, whose failure ends the call. */
+  @Override
   public <Q, R> CompletableFuture<R> callLeaderWithFactory(
       int partition,
       PartitionCall<Q, R> call,
@@ -304,14 +308,31 @@ public final class PartitionRouter {
       Futures.onComplete(
           loop,
           rpc.call(node, partition, call.type(), writer.toByteArray(), timeoutMillis),
-          bytes -> receiveResponse(node, new ByteReader(bytes)),
+          bytes -> receiveResponse(node, bytes),
           failure -> {
             hints.recordFailure(node);
             retryUnknownOutcome(failure);
           });
     }
 
-    private void receiveResponse(int node, ByteReader reader) {
+    /** The leader would repeat a response that cannot be decoded, so the call is not retried. */
+    private void receiveResponse(int node, byte[] response) {
+      try {
+        handleResponse(node, new ByteReader(response));
+      } catch (MalformedDataException e) {
+        onUnknownOutcome.run();
+        result.completeExceptionally(
+            new UnavailableException(
+                "cannot decode the response of node "
+                    + node
+                    + " to request type "
+                    + call.type()
+                    + ": "
+                    + e.getMessage()));
+      }
+    }
+
+    private void handleResponse(int node, ByteReader reader) {
       switch (reader.readEnum(STATUSES)) {
         case OK -> {
           hints.recordResponse(partition, node, node);

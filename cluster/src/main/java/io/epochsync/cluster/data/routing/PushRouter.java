@@ -3,10 +3,11 @@ package io.epochsync.cluster.data.routing;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import io.epochsync.cluster.RpcTypes;
 import io.epochsync.cluster.api.RequestDeadline;
+import io.epochsync.cluster.data.replica.PartitionCall;
 import io.epochsync.cluster.data.replica.PartitionReplica;
 import io.epochsync.cluster.data.replica.RunningPushes;
+import io.epochsync.cluster.runtime.RpcTypes;
 import io.epochsync.consensus.UnavailableException;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;

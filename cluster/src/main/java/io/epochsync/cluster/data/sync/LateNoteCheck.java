@@ -2,10 +2,10 @@ package io.epochsync.cluster.data.sync;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.epochsync.cluster.RpcTypes;
+import io.epochsync.cluster.data.replica.PartitionCall;
 import io.epochsync.cluster.data.replica.PartitionReplica;
-import io.epochsync.cluster.data.routing.PartitionCall;
 import io.epochsync.cluster.data.routing.PartitionRouter;
+import io.epochsync.cluster.runtime.RpcTypes;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.command.Authority;
@@ -36,9 +36,9 @@ import org.jspecify.annotations.Nullable;
  * opened under a cursor from before the patient's removal. Owned by the event loop.
  */
 public final class LateNoteCheck {
-  public static final PartitionCall<Query, Answer> CHECK =
+  public static final PartitionCall<Query, Response> CHECK =
       PartitionCall.create(
-          RpcTypes.CHECK_LATE_NOTES, Query.class, Answer.class, LateNoteCheck::checkAtLeader);
+          RpcTypes.CHECK_LATE_NOTES, Query.class, Response.class, LateNoteCheck::checkAtLeader);
 
   public static final PartitionCall<TeamRef, Setting> READ_SETTING =
       PartitionCall.createQuery(
@@ -56,7 +56,7 @@ public final class LateNoteCheck {
 
   record Query(TeamRef team, String patient, Author author, List<Note> notes) {}
 
-  record Answer(List<String> keys) {}
+  record Response(List<String> keys) {}
 
   /** The notes whose cursors are current, and the search for the epoch of the patient's removal. */
   private record Candidates(List<Note> notes, Function<Store, Long> removalSearch) {}
@@ -96,10 +96,10 @@ public final class LateNoteCheck {
     return Futures.callAll(
             queries, query -> router.callLeader(query.team.partition(), CHECK, query))
         .thenApply(
-            answers -> {
+            responses -> {
               Map<String, WriteRoute.ToTeam> routesByKey = new HashMap<>();
-              for (int index = 0; index < answers.size(); index++) {
-                List<String> keys = answers.get(index).keys;
+              for (int index = 0; index < responses.size(); index++) {
+                List<String> keys = responses.get(index).keys;
                 String team = queries.get(index).team.name();
                 var teamRoute =
                     new WriteRoute.ToTeam(
@@ -127,7 +127,7 @@ public final class LateNoteCheck {
     return notes;
   }
 
-  private static CompletableFuture<Answer> checkAtLeader(PartitionReplica replica, Query query) {
+  private static CompletableFuture<Response> checkAtLeader(PartitionReplica replica, Query query) {
     return replica
         .getGroup()
         .confirmLeadership()
@@ -135,13 +135,13 @@ public final class LateNoteCheck {
         .thenCompose(
             candidates ->
                 candidates.notes.isEmpty()
-                    ? completedFuture(new Answer(List.of()))
+                    ? completedFuture(new Response(List.of()))
                     : replica
                         .store
                         .runJob(EventLoop.Priority.READ, candidates.removalSearch)
                         .thenApply(
                             removalEpoch ->
-                                new Answer(
+                                new Response(
                                     candidates.notes.stream()
                                         .filter(note -> note.cursor.accessEpoch() < removalEpoch)
                                         .map(Note::key)

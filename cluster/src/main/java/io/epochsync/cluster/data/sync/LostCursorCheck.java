@@ -2,11 +2,11 @@ package io.epochsync.cluster.data.sync;
 
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import io.epochsync.cluster.ClusterView;
 import io.epochsync.cluster.control.state.HistoryLoss;
 import io.epochsync.cluster.control.state.HistoryRecord;
 import io.epochsync.cluster.data.replica.PartitionReplica;
 import io.epochsync.cluster.data.routing.PartitionRouter;
+import io.epochsync.cluster.spi.ClusterView;
 import io.epochsync.core.cursor.Cursor;
 import io.epochsync.core.cursor.StartPosition;
 import java.util.List;

@@ -5,12 +5,13 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.epochsync.cluster.api.PageFrame;
 import io.epochsync.cluster.data.fence.PageMemory;
 import io.epochsync.cluster.data.replica.PartitionReplica;
+import io.epochsync.cluster.data.replica.SharedBuilds;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.cursor.Cursor;
-import io.epochsync.core.cursor.PagePlan;
 import io.epochsync.core.memory.Payload;
 import io.epochsync.core.model.Lists;
+import io.epochsync.core.page.PagePlan;
 import io.epochsync.core.team.SharedBuild;
 import io.epochsync.protocol.Frame;
 import io.epochsync.protocol.FrameCodec;
@@ -100,7 +101,7 @@ final class PageBuilder {
     return chunk == null
         ? page
         : page.thenCombine(
-            cutChunk(chunk, priority),
+            extractChunk(chunk, priority),
             (start, end) ->
                 start.flatMap(
                     built ->
@@ -140,11 +141,11 @@ final class PageBuilder {
     return payload.thenApply(built -> built.map(value -> createFrame(shared, value)));
   }
 
-  private CompletableFuture<Optional<PagePlan.StateChunk.Result>> cutChunk(
+  private CompletableFuture<Optional<PagePlan.StateChunk.Result>> extractChunk(
       PagePlan.StateChunk chunk, EventLoop.Priority priority) {
     return builds
         .load(replica.store, chunk.image(), priority)
-        .thenCompose(image -> replica.store.runJob(priority, _ -> image.map(chunk::cut)))
+        .thenCompose(image -> replica.store.runJob(priority, _ -> image.map(chunk::extractChunk)))
         .thenApply(
             cut -> {
               // An image that lacks a page would fail every later attempt too.

@@ -1,14 +1,14 @@
 package io.epochsync.cluster.data.sync;
 
 import io.epochsync.cluster.api.SyncService;
-import io.epochsync.cluster.data.AdmissionQueue;
+import io.epochsync.cluster.data.admission.AdmissionQueue;
 import io.epochsync.cluster.data.fence.PageMemory;
 import io.epochsync.consensus.runtime.EventLoop;
-import io.epochsync.core.cursor.PagePlan;
-import io.epochsync.core.cursor.PagePlanner;
 import io.epochsync.core.cursor.StartPosition;
 import io.epochsync.core.model.Author;
 import io.epochsync.core.model.Hashes;
+import io.epochsync.core.page.PagePlan;
+import io.epochsync.core.page.PagePlanner;
 import io.epochsync.core.partition.Partition;
 import io.epochsync.core.team.SizeEstimator;
 import io.epochsync.core.team.Team;

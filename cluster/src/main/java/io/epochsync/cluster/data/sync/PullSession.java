@@ -4,26 +4,27 @@ import static io.epochsync.protocol.FrameCodec.NO_LEASE_END;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.epochsync.cluster.ClusterView;
 import io.epochsync.cluster.api.GatedResponse;
 import io.epochsync.cluster.api.PageFrame;
 import io.epochsync.cluster.control.state.HistoryRecord;
-import io.epochsync.cluster.data.AdmissionQueue;
+import io.epochsync.cluster.data.admission.AdmissionQueue;
 import io.epochsync.cluster.data.erasure.DeviceConfirmations;
 import io.epochsync.cluster.data.fence.GatedTransmission;
 import io.epochsync.cluster.data.fence.PageMemory;
 import io.epochsync.cluster.data.replica.PartitionReplica;
+import io.epochsync.cluster.data.replica.SharedBuilds;
+import io.epochsync.cluster.spi.ClusterView;
 import io.epochsync.consensus.UnavailableException;
 import io.epochsync.consensus.log.Entry;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.cursor.Cursor;
 import io.epochsync.core.cursor.CursorCodec;
-import io.epochsync.core.cursor.PagePlan;
 import io.epochsync.core.cursor.StartPosition;
 import io.epochsync.core.model.Author;
 import io.epochsync.core.model.Hashes;
 import io.epochsync.core.model.Lists;
+import io.epochsync.core.page.PagePlan;
 import io.epochsync.core.partition.Partition;
 import io.epochsync.core.team.DeviceSync;
 import io.epochsync.core.team.Team;
@@ -39,11 +40,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * Sends the pages of one pull, one at a time.
  *
- * <p>A session synchronizes with the leader and then repeats {@link #advance}: it checks access,
- * plans a page from the current state, reserves its memory, builds it, and offers it to the send
- * gate. Whatever interrupts these steps leads back to {@code advance} at the same position. The
- * position moves only when a page has been written, or by the removals of a keepalive. Owned by the
- * event loop.
+ * <p>A session synchronizes with the leader and then repeats {@link #serveNextPage}: it checks
+ * access, plans a page from the current state, reserves its memory, builds it, and offers it to the
+ * send gate. Whatever interrupts these steps leads back to {@code advance} at the same position.
+ * The position moves only when a page has been written, or by the removals of a keepalive. Owned by
+ * the event loop.
  */
 final class PullSession implements GatedTransmission.Sender {
   /** With the registry's resolution of 4 minutes, {@code lastSyncAt} is at most 5 minutes old. */
@@ -80,7 +81,7 @@ final class PullSession implements GatedTransmission.Sender {
 
   private final long startMillis;
   private final boolean isFollowing;
-  private final Runnable waiter = this::advance;
+  private final Runnable waiter = this::serveNextPage;
   private StartPosition position;
 
   /** Whether the token had expired, or was absent, when the current page was planned. */
@@ -226,7 +227,7 @@ final class PullSession implements GatedTransmission.Sender {
 
   /** Continues when the replica has everything that is committed now, and a lease. */
   private void synchronize() {
-    Futures.onComplete(loop, replica.leases.acquire(), _ -> advance(), pull::fail);
+    Futures.onComplete(loop, replica.leases.acquire(), _ -> serveNextPage(), pull::fail);
   }
 
   @Override
@@ -249,10 +250,10 @@ final class PullSession implements GatedTransmission.Sender {
 
   @Override
   public void onWithdrawn() {
-    advance();
+    serveNextPage();
   }
 
-  private void advance() {
+  private void serveNextPage() {
     releaseMemory();
     backlogEntry.setUnsentEventCount(0);
     if (hasEnded || !keepalive.tryStop(waiter)) {
@@ -275,7 +276,7 @@ final class PullSession implements GatedTransmission.Sender {
               _ ->
                   team.findDenial(reader) != null
                       || planner.planNextPage(team, position, hasExpired).hasMore()),
-          _ -> advance(),
+          _ -> serveNextPage(),
           this::failPage);
       return;
     }
@@ -389,7 +390,10 @@ final class PullSession implements GatedTransmission.Sender {
 
   private void sendWhenBuilt(CompletableFuture<Optional<PageBuilder.BuiltPage>> build) {
     Futures.onComplete(
-        loop, build, page -> page.ifPresentOrElse(this::sendPage, this::advance), this::failPage);
+        loop,
+        build,
+        page -> page.ifPresentOrElse(this::sendPage, this::serveNextPage),
+        this::failPage);
   }
 
   private void failPage(Throwable failure) {
@@ -495,7 +499,7 @@ final class PullSession implements GatedTransmission.Sender {
       releaseMemory();
       new GatedTransmission(loop, response, null, pull.channel(), this).start();
     } else if (!replica.isServing(state)) {
-      advance();
+      serveNextPage();
     } else if (!replica.gate.isOpen()) {
       // The page is kept, because a second build can outlast the next lease as well.
       Futures.onComplete(loop, replica.leases.acquire(), _ -> sendPage(page), this::failPage);
@@ -503,7 +507,7 @@ final class PullSession implements GatedTransmission.Sender {
         response, plan.scope(), requireNonNull(memory), pull.channel(), this)) {
       memory = null;
     } else {
-      advance();
+      serveNextPage();
     }
   }
 

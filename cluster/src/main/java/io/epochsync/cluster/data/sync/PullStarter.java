@@ -2,13 +2,14 @@ package io.epochsync.cluster.data.sync;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.epochsync.cluster.ClusterView;
 import io.epochsync.cluster.api.SyncService;
 import io.epochsync.cluster.control.state.HistoryRecord;
-import io.epochsync.cluster.data.AdmissionQueue;
+import io.epochsync.cluster.data.admission.AdmissionQueue;
 import io.epochsync.cluster.data.erasure.DeviceConfirmations;
 import io.epochsync.cluster.data.fence.PageMemory;
+import io.epochsync.cluster.data.replica.SharedBuilds;
 import io.epochsync.cluster.data.routing.PartitionRouter;
+import io.epochsync.cluster.spi.ClusterView;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.consensus.runtime.Shard;

@@ -1,6 +1,5 @@
 package io.epochsync.cluster.data.sync;
 
-import io.epochsync.cluster.ClusterView;
 import io.epochsync.cluster.api.ApiCalls;
 import io.epochsync.cluster.api.Caller;
 import io.epochsync.cluster.api.RequestDeadline;
@@ -8,6 +7,7 @@ import io.epochsync.cluster.api.WriteCost;
 import io.epochsync.cluster.data.replica.PartitionReplica;
 import io.epochsync.cluster.data.routing.PartitionRouter;
 import io.epochsync.cluster.data.routing.PushRouter;
+import io.epochsync.cluster.spi.ClusterView;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.command.Authority;
@@ -108,7 +108,7 @@ final class PushJob {
     if (queues.size() > 1) {
       dispatchByRole(queues);
     } else {
-      dispatch(queues);
+      routeQueues(queues);
     }
     return completion;
   }
@@ -137,8 +137,8 @@ final class PushJob {
                 (isHome ? homeQueues : otherQueues).add(group.get(index));
               }
             });
-    dispatch(otherQueues);
-    dispatch(homeQueues);
+    routeQueues(otherQueues);
+    routeQueues(homeQueues);
   }
 
   /** Returns null unless this shard leads {@code team} and has its roster in memory. */
@@ -165,7 +165,7 @@ final class PushJob {
   }
 
   /** Starts the next step of each of {@code queues}, or completes the push if none has one. */
-  void dispatch(Collection<PatientQueue> queues) {
+  void routeQueues(Collection<PatientQueue> queues) {
     if (unfinishedQueueCount == 0) {
       if (overload != null
           && Arrays.stream(results)
@@ -232,7 +232,7 @@ final class PushJob {
         result -> {
           Iterator<WriteOutcome> outcomes = ((CommandResult.Written) result).outcomes().iterator();
           sent.forEach(queue -> queue.receiveOutcomes(outcomes));
-          dispatch(sent);
+          routeQueues(sent);
         });
     return end;
   }
@@ -266,6 +266,6 @@ final class PushJob {
 
   void answerWithRetry(List<PatientQueue> queues) {
     queues.forEach(queue -> queue.refuseRemaining(MutationResult.Reason.UNAVAILABLE));
-    dispatch(queues);
+    routeQueues(queues);
   }
 }

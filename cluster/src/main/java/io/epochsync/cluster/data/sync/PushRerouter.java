@@ -2,19 +2,19 @@ package io.epochsync.cluster.data.sync;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.epochsync.cluster.ClusterView;
-import io.epochsync.cluster.data.AdmissionQueue;
-import io.epochsync.cluster.data.DeviceQuota;
+import io.epochsync.cluster.data.admission.AdmissionQueue;
+import io.epochsync.cluster.data.admission.DeviceQuota;
 import io.epochsync.cluster.data.replica.PartitionReplica;
 import io.epochsync.cluster.data.routing.Directories;
 import io.epochsync.cluster.data.routing.PartitionRouter;
+import io.epochsync.cluster.spi.ClusterView;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
+import io.epochsync.core.access.AccessOperation;
+import io.epochsync.core.access.AccessOutcome;
+import io.epochsync.core.access.Target;
 import io.epochsync.core.cursor.CursorCodec;
-import io.epochsync.core.directory.AccessOperation;
-import io.epochsync.core.directory.AccessOutcome;
 import io.epochsync.core.directory.PatientEntry;
-import io.epochsync.core.directory.Target;
 import io.epochsync.core.directory.UserEntry;
 import io.epochsync.core.model.PartitionTable;
 import io.epochsync.core.model.TeamRef;
@@ -137,7 +137,7 @@ final class PushRerouter {
             ? completedFuture(UserEntry.EMPTY)
             : directories.readUser(job.caller),
         user ->
-            job.dispatch(
+            job.routeQueues(
                 queues.stream()
                     .filter(queue -> selectRoute(job, queue, patients.get(queue.patient), user))
                     .toList()));
@@ -197,7 +197,7 @@ final class PushRerouter {
             }
           }
           queue.followRoute(route);
-          job.dispatch(queues);
+          job.routeQueues(queues);
         });
     return false;
   }
@@ -206,7 +206,7 @@ final class PushRerouter {
     List<PatientQueue> queues = List.of(queue);
     if (!createdPatientQuota.tryAcquire(job.author, 1)) {
       queue.refuseRemaining(MutationResult.Reason.CREATED_PATIENT_QUOTA);
-      job.dispatch(queues);
+      job.routeQueues(queues);
       return;
     }
     Supplier<CompletableFuture<AccessOutcome>> call =
@@ -216,7 +216,7 @@ final class PushRerouter {
         job.isBulk() ? pushedPatients.submit(1, job.deadline, call) : call.get();
     // Otherwise the retries during an outage would use up the quota.
     Futures.onComplete(loop, outcome, _ -> {}, _ -> createdPatientQuota.release(job.author, 1));
-    job.continueWith(queues, outcome, _ -> job.dispatch(queues));
+    job.continueWith(queues, outcome, _ -> job.routeQueues(queues));
   }
 
   /**
@@ -249,7 +249,7 @@ final class PushRerouter {
         check,
         lateNoteRoutes -> {
           queue.followRoute(route, lateNoteRoutes);
-          job.dispatch(queues);
+          job.routeQueues(queues);
         });
     return false;
   }

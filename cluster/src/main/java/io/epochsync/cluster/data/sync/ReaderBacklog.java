@@ -1,8 +1,8 @@
 package io.epochsync.cluster.data.sync;
 
-import io.epochsync.cluster.data.AdmissionQueue;
-import io.epochsync.cluster.data.BulkWriteScheduler;
-import io.epochsync.cluster.data.DrainRate;
+import io.epochsync.cluster.data.admission.AdmissionQueue;
+import io.epochsync.cluster.data.admission.BulkWriteScheduler;
+import io.epochsync.cluster.data.admission.DrainRate;
 import io.epochsync.consensus.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.HashMap;

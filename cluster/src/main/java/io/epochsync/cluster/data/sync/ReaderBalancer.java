@@ -2,10 +2,11 @@ package io.epochsync.cluster.data.sync;
 
 import static java.util.Objects.requireNonNull;
 
-import io.epochsync.cluster.ClusterView;
-import io.epochsync.cluster.data.AdmissionQueue;
-import io.epochsync.cluster.data.BulkWriteScheduler;
+import io.epochsync.cluster.data.admission.AdmissionQueue;
+import io.epochsync.cluster.data.admission.BulkWriteScheduler;
 import io.epochsync.cluster.data.replica.PartitionReplica;
+import io.epochsync.cluster.data.replica.SharedBuilds;
+import io.epochsync.cluster.spi.ClusterView;
 import io.epochsync.consensus.PeerRpc;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;

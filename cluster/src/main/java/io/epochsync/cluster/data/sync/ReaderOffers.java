@@ -2,8 +2,8 @@ package io.epochsync.cluster.data.sync;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.epochsync.cluster.RpcTypes;
 import io.epochsync.cluster.data.replica.PartitionReplica;
+import io.epochsync.cluster.runtime.RpcTypes;
 import io.epochsync.consensus.PeerRpc;
 import io.epochsync.core.model.PartitionTable;
 import io.epochsync.core.model.RecordCodec;

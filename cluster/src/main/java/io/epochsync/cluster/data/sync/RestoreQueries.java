@@ -3,14 +3,14 @@ package io.epochsync.cluster.data.sync;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.epochsync.cluster.RpcTypes;
+import io.epochsync.cluster.data.replica.PartitionCall;
 import io.epochsync.cluster.data.replica.PartitionReplica;
-import io.epochsync.cluster.data.routing.PartitionCall;
+import io.epochsync.cluster.runtime.RpcTypes;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.core.cursor.Cursor;
-import io.epochsync.core.partition.Timeline;
+import io.epochsync.core.cursor.Timeline;
+import io.epochsync.core.cursor.VersionSearch;
 import io.epochsync.core.team.Feed;
-import io.epochsync.core.team.VersionSearch;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -18,28 +18,28 @@ import org.jspecify.annotations.Nullable;
 
 /** What a team's leader knows of a history that a restore from older disks has lost. */
 public final class RestoreQueries {
-  public static final PartitionCall<CursorQuery, CursorAnswer> FIND_DIVERGENCES =
+  public static final PartitionCall<CursorQuery, CursorResponse> FIND_DIVERGENCES =
       PartitionCall.createQuery(
           RpcTypes.FIND_DIVERGENCES,
           CursorQuery.class,
-          CursorAnswer.class,
+          CursorResponse.class,
           (state, query) ->
-              new CursorAnswer(
+              new CursorResponse(
                   query.cursors.stream()
                       .map(cursor -> new Verdict(state.findDivergence(query.team, cursor)))
                       .toList()));
 
-  public static final PartitionCall<VersionQuery, VersionAnswer> FIND_RESTORED_VERSIONS =
+  public static final PartitionCall<VersionQuery, VersionResponse> FIND_RESTORED_VERSIONS =
       PartitionCall.create(
           RpcTypes.FIND_RESTORED_VERSIONS,
           VersionQuery.class,
-          VersionAnswer.class,
+          VersionResponse.class,
           RestoreQueries::findVersions);
 
   record CursorQuery(String team, List<Cursor> cursors) {}
 
   /** One verdict for each cursor of the query. */
-  record CursorAnswer(List<Verdict> verdicts) {}
+  record CursorResponse(List<Verdict> verdicts) {}
 
   /** {@code divergence} is null unless the cursor's history is lost. */
   record Verdict(Timeline.@Nullable TeamPosition divergence) {}
@@ -47,11 +47,11 @@ public final class RestoreQueries {
   record VersionQuery(String team, Timeline.TeamPosition divergence, List<String> patients) {}
 
   /** The version of each patient of the query at the divergence, or 0 if it is unknown. */
-  record VersionAnswer(List<Long> versions) {}
+  record VersionResponse(List<Long> versions) {}
 
   private RestoreQueries() {}
 
-  private static CompletableFuture<VersionAnswer> findVersions(
+  private static CompletableFuture<VersionResponse> findVersions(
       PartitionReplica replica, VersionQuery query) {
     return replica
         .getGroup()
@@ -66,7 +66,8 @@ public final class RestoreQueries {
                             query.patients)))
         .thenCompose(search -> finishSearch(replica, search))
         .thenApply(
-            search -> new VersionAnswer(query.patients.stream().map(search::getVersion).toList()));
+            search ->
+                new VersionResponse(query.patients.stream().map(search::getVersion).toList()));
   }
 
   private static CompletableFuture<VersionSearch> finishSearch(

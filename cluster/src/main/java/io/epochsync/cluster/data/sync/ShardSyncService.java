@@ -2,22 +2,22 @@ package io.epochsync.cluster.data.sync;
 
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import io.epochsync.cluster.ClusterView;
-import io.epochsync.cluster.MemoryGrant;
 import io.epochsync.cluster.api.ApiCalls;
 import io.epochsync.cluster.api.Caller;
 import io.epochsync.cluster.api.RequestDeadline;
 import io.epochsync.cluster.api.ResponseChannel;
 import io.epochsync.cluster.api.SyncService;
 import io.epochsync.cluster.control.state.HistoryRecord;
-import io.epochsync.cluster.data.AdmissionQueue;
-import io.epochsync.cluster.data.BulkWriteScheduler;
-import io.epochsync.cluster.data.DataPlaneConfig;
-import io.epochsync.cluster.data.DeviceQuota;
+import io.epochsync.cluster.data.admission.AdmissionQueue;
+import io.epochsync.cluster.data.admission.BulkWriteScheduler;
+import io.epochsync.cluster.data.admission.DataPlaneConfig;
+import io.epochsync.cluster.data.admission.DeviceQuota;
 import io.epochsync.cluster.data.replica.PartitionReplica;
 import io.epochsync.cluster.data.routing.Directories;
 import io.epochsync.cluster.data.routing.PartitionRouter;
 import io.epochsync.cluster.data.routing.PushRouter;
+import io.epochsync.cluster.runtime.MemoryGrant;
+import io.epochsync.cluster.spi.ClusterView;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.cursor.CursorCodec;

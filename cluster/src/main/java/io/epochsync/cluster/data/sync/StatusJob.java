@@ -1,16 +1,16 @@
 package io.epochsync.cluster.data.sync;
 
-import io.epochsync.cluster.RpcTypes;
 import io.epochsync.cluster.api.ApiCalls;
 import io.epochsync.cluster.api.Caller;
 import io.epochsync.cluster.api.SyncService.WriteQuery;
-import io.epochsync.cluster.data.DataPlaneConfig;
+import io.epochsync.cluster.data.admission.DataPlaneConfig;
 import io.epochsync.cluster.data.replica.OutboxShipper;
+import io.epochsync.cluster.data.replica.PartitionCall;
 import io.epochsync.cluster.data.replica.PartitionReplica;
 import io.epochsync.cluster.data.routing.Directories;
-import io.epochsync.cluster.data.routing.PartitionCall;
 import io.epochsync.cluster.data.routing.PartitionRouter;
 import io.epochsync.cluster.data.routing.PatientLocation;
+import io.epochsync.cluster.runtime.RpcTypes;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.directory.PatientEntry;
@@ -46,11 +46,11 @@ import org.jspecify.annotations.Nullable;
  * a job has only one in flight for each partition. Owned by the event loop.
  */
 public final class StatusJob {
-  public static final PartitionCall<Query, Answer> READ =
+  public static final PartitionCall<Query, Response> READ =
       PartitionCall.create(
           RpcTypes.READ_WRITE_STATUSES,
           Query.class,
-          Answer.class,
+          Response.class,
           (replica, query) ->
               replica.getGroup().confirmLeadership().thenCompose(_ -> readAtHome(replica, query)));
 
@@ -80,7 +80,7 @@ public final class StatusJob {
       new WriteStatus(MutationResult.refused(MutationResult.Reason.WRITE_PURGED), List.of());
   private static final WriteStatus RETRY =
       new WriteStatus(MutationResult.refused(MutationResult.Reason.UNAVAILABLE), List.of());
-  private static final Answer MOVING = new Answer(List.of(), null);
+  private static final Response MOVING = new Response(List.of(), null);
 
   private final EventLoop loop;
   private final PartitionRouter router;
@@ -111,7 +111,7 @@ public final class StatusJob {
    * @param requiredVersion unless it is null, the answer holds only if no team has a copy with a
    *     lower version
    */
-  record Answer(List<WriteStatus> statuses, @Nullable Long requiredVersion) {}
+  record Response(List<WriteStatus> statuses, @Nullable Long requiredVersion) {}
 
   /** Asks whether one of {@code teams} has a copy of {@code patient} below {@code version}. */
   record VersionQuery(String patient, List<String> teams, long version) {}
@@ -199,11 +199,11 @@ public final class StatusJob {
             home ->
                 readAt(new PatientLocation(patient, home, null), queried)
                     .thenCompose(
-                        answer ->
-                            answer.isPresent()
-                                ? CompletableFuture.completedFuture(answer)
+                        response ->
+                            response.isPresent()
+                                ? CompletableFuture.completedFuture(response)
                                 : readEvictedCopy(patient, home, queried)))
-        .thenApply(Answer::statuses)
+        .thenApply(Response::statuses)
         .exceptionally(
             failure -> {
               // The conversion logs an unexpected failure.
@@ -219,7 +219,7 @@ public final class StatusJob {
   }
 
   /** The handoff to {@code home} can wait for disk space, and the copy cannot change until then. */
-  private CompletableFuture<Optional<Answer>> readEvictedCopy(
+  private CompletableFuture<Optional<Response>> readEvictedCopy(
       String patient, TeamRef home, List<WriteQuery> queried) {
     return directories
         .locatePatient(patient, home)
@@ -231,7 +231,7 @@ public final class StatusJob {
   }
 
   /** Returns empty if the copy is moving. */
-  private CompletableFuture<Optional<Answer>> readAt(
+  private CompletableFuture<Optional<Response>> readAt(
       PatientLocation location, List<WriteQuery> queried) {
     Query query =
         new Query(
@@ -243,11 +243,11 @@ public final class StatusJob {
     return router
         .callLeader(location.getPartition(), READ, query)
         .thenCompose(
-            answer ->
-                (answer.requiredVersion == null
-                        ? CompletableFuture.completedFuture(answer.statuses.isEmpty())
-                        : hasLaggingCopy(location.patient(), answer.requiredVersion))
-                    .thenApply(isMoving -> isMoving ? Optional.empty() : Optional.of(answer)));
+            response ->
+                (response.requiredVersion == null
+                        ? CompletableFuture.completedFuture(response.statuses.isEmpty())
+                        : hasLaggingCopy(location.patient(), response.requiredVersion))
+                    .thenApply(isMoving -> isMoving ? Optional.empty() : Optional.of(response)));
   }
 
   /**
@@ -277,10 +277,10 @@ public final class StatusJob {
                           FIND_LAGGING_COPY,
                           new VersionQuery(patient, teams.getValue(), version)));
             })
-        .thenApply(answers -> answers.contains(true));
+        .thenApply(responses -> responses.contains(true));
   }
 
-  private static CompletableFuture<Answer> readAtHome(PartitionReplica replica, Query query) {
+  private static CompletableFuture<Response> readAtHome(PartitionReplica replica, Query query) {
     return replica
         .loader
         .runQuery(state -> Optional.ofNullable(query.location.findCopy(state)))
@@ -311,7 +311,7 @@ public final class StatusJob {
                 shipper.getDeliveredSequence(outbox.getDestination()) >= outbox.getLastSequence());
   }
 
-  private static CompletableFuture<Answer> readCopy(
+  private static CompletableFuture<Response> readCopy(
       PartitionReplica replica, Query query, @Nullable PatientCopy copy) {
     if (copy == null || !replica.isLeader()) {
       return CompletableFuture.completedFuture(MOVING);
@@ -322,7 +322,7 @@ public final class StatusJob {
     }
     ContentSnapshot snapshot = copy.createSnapshot();
     long loadBytes = copy.estimateLoadBytes();
-    Function<PatientImage, Answer> reader = createReader(copy, query, confirmsDelivery);
+    Function<PatientImage, Response> reader = createReader(copy, query, confirmsDelivery);
     return awaitMirrors(replica, copy)
         .thenCompose(
             _ ->
@@ -347,7 +347,7 @@ public final class StatusJob {
   }
 
   /** Returns a function that a worker can run, because it no longer uses {@code copy}. */
-  private static Function<PatientImage, Answer> createReader(
+  private static Function<PatientImage, Response> createReader(
       PatientCopy copy, Query query, boolean confirmsDelivery) {
     List<WriteQuery> writes = query.writes;
     long keyHorizonMillis = copy.getKeyHorizonMillis();
@@ -371,7 +371,7 @@ public final class StatusJob {
     return image ->
         image.getVersion() != version
             ? MOVING
-            : new Answer(
+            : new Response(
                 writes.stream()
                     .map(
                         write ->

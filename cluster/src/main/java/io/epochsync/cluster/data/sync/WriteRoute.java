@@ -1,8 +1,8 @@
 package io.epochsync.cluster.data.sync;
 
 import io.epochsync.cluster.api.Caller;
+import io.epochsync.core.access.AccessOperation;
 import io.epochsync.core.command.Authority;
-import io.epochsync.core.directory.AccessOperation;
 import io.epochsync.core.directory.PatientEntry;
 import io.epochsync.core.directory.UserEntry;
 import io.epochsync.core.model.TeamRef;

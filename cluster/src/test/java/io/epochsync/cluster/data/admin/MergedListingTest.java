@@ -57,7 +57,7 @@ final class MergedListingTest {
 
     List<MergedListing.Prefix<Item>> answers =
         listing
-            .<MergedListing.Prefix<Item>, Item>readAnswers(
+            .<MergedListing.Prefix<Item>, Item>readResponses(
                 (partition, limit) ->
                     CompletableFuture.completedFuture(
                         MergedListing.takePrefix(

@@ -6,7 +6,7 @@ import java.util.concurrent.CompletableFuture;
 public final class TestFences {
   private TestFences() {}
 
-  /** Does what a {@link GateRequest} for log {@code index} does. */
+  /** Does what a {@code GateRequest} for log {@code index} does. */
   public static CompletableFuture<?> requestFence(SendGate gate, long index) {
     return gate.awaitClear(index);
   }

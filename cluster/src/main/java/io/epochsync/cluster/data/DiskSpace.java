@@ -1,8 +1,0 @@
-package io.epochsync.cluster.data;
-
-/**
- * The space on a node's disk.
- *
- * @param reserveBytes the part of the free space that no new data may use
- */
-public record DiskSpace(long freeBytes, long reserveBytes) {}

@@ -1,0 +1,18 @@
+package io.epochsync.cluster.data.admission;
+
+import io.epochsync.cluster.runtime.SchedulingDecision;
+import java.util.EnumMap;
+import java.util.Map;
+
+/** Counts the scheduling decisions of one shard for its metrics. Owned by the event loop. */
+public final class DecisionCounter {
+  private final Map<SchedulingDecision, Long> counts = new EnumMap<>(SchedulingDecision.class);
+
+  public void countDecision(SchedulingDecision decision) {
+    counts.merge(decision, 1L, Long::sum);
+  }
+
+  public Map<SchedulingDecision, Long> copyCounts() {
+    return new EnumMap<>(counts);
+  }
+}

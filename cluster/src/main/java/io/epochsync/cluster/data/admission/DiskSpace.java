@@ -1,0 +1,8 @@
+package io.epochsync.cluster.data.admission;
+
+/**
+ * The space on a node's disk.
+ *
+ * @param reserveBytes the part of the free space that no new data may use
+ */
+public record DiskSpace(long freeBytes, long reserveBytes) {}

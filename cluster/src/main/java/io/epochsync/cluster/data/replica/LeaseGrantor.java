@@ -1,0 +1,180 @@
+package io.epochsync.cluster.data.replica;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.epochsync.cluster.data.admission.DataPlaneConfig;
+import io.epochsync.cluster.runtime.RpcTypes;
+import io.epochsync.consensus.PeerRpc;
+import io.epochsync.consensus.RaftGroup;
+import io.epochsync.consensus.UnavailableException;
+import io.epochsync.consensus.runtime.EventLoop;
+import io.epochsync.consensus.runtime.Futures;
+import io.epochsync.core.command.LogEntry;
+import io.epochsync.core.model.PartitionTable;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntSupplier;
+
+/**
+ * A leader's side of the fence. It grants serving leases and remembers who may hold one.
+ *
+ * <p>A grant that is recorded after a fence has started carries an index that includes the removal.
+ * Every earlier grant is in {@code expiries}, and the fence waits for its holder. Owned by the
+ * event loop.
+ */
+public final class LeaseGrantor {
+  public static final PartitionCall<Request, Grant> REQUEST_LEASE =
+      PartitionCall.create(
+          RpcTypes.REQUEST_LEASE,
+          Request.class,
+          Grant.class,
+          (replica, request) -> replica.getLeadership().leases.grantLease(request.node));
+
+  /** Completes when no replica can send data whose removal was reported before the call. */
+  public static final PartitionCall<PartitionCall.Empty, PartitionCall.Empty> AWAIT_FENCE =
+      PartitionCall.create(
+          RpcTypes.AWAIT_FENCE,
+          PartitionCall.Empty.class,
+          PartitionCall.Empty.class,
+          (replica, _) -> replica.getLeadership().leases.awaitFence());
+
+  /** A leader waits this much longer than a lease lasts, for a holder whose clock runs slower. */
+  private static final int DRIFT_MARGIN_PERCENT = 15;
+
+  private static final long RETRY_DELAY_MILLIS = 100;
+
+  private final PeerRpc rpc;
+  private final PartitionTable<PartitionReplica> replicas;
+  private final EventLoop loop;
+  private final int partition;
+  private final RaftGroup group;
+  private final IntSupplier writeLevel;
+  private final long holdMillis;
+  private final Map<Integer, Long> expiries = new TreeMap<>();
+
+  /** The latest expiry of a lease of a node that left the group before this term. */
+  private final long formerMemberExpiry;
+
+  private List<Integer> committedMembers;
+  private long committedConfigurationMillis;
+  private boolean isClosed;
+
+  record Request(int node) {}
+
+  /** The holder must apply {@code index} before it uses the lease. */
+  record Grant(long index) {}
+
+  /** Requests a lease for {@code node}, and returns the index of its {@link Grant}. */
+  static CompletableFuture<Long> requestLease(LeaderCaller router, int partition, int node) {
+    return router.callLeader(partition, REQUEST_LEASE, new Request(node)).thenApply(Grant::index);
+  }
+
+  public LeaseGrantor(
+      EventLoop loop,
+      PeerRpc rpc,
+      DataPlaneConfig config,
+      PartitionTable<PartitionReplica> replicas,
+      PartitionReplica replica) {
+    this.rpc = rpc;
+    this.replicas = replicas;
+    this.loop = loop;
+    partition = replica.partition;
+    group = replica.getGroup();
+    writeLevel = replica::getWriteLevel;
+    holdMillis = config.leaseMillis() * (100 + DRIFT_MARGIN_PERCENT) / 100;
+    committedMembers = group.getMemberNodes();
+    committedConfigurationMillis = group.getConfigurationChangeMillis();
+    formerMemberExpiry = committedConfigurationMillis + holdMillis;
+    for (int node : committedMembers) {
+      expiries.put(node, loop.getMonotonicMillis() + holdMillis);
+    }
+  }
+
+  public void close() {
+    isClosed = true;
+  }
+
+  private CompletableFuture<Grant> grantLease(int node) {
+    return commitConfiguration()
+        .thenCompose(_ -> group.confirmLeadership())
+        .thenApply(_ -> recordGrant(node));
+  }
+
+  /** The next leader must know every holder, so a new member's admission has to be committed. */
+  private CompletableFuture<?> commitConfiguration() {
+    long configurationMillis = group.getConfigurationChangeMillis();
+    if (configurationMillis == committedConfigurationMillis) {
+      return completedFuture(PartitionCall.EMPTY);
+    }
+    List<Integer> members = group.getMemberNodes();
+    return group
+        .propose(LogEntry.encode(writeLevel.getAsInt(), loop.getWallMillis(), List.of()))
+        .thenRun(
+            () -> {
+              committedMembers = members;
+              committedConfigurationMillis = configurationMillis;
+            });
+  }
+
+  private Grant recordGrant(int node) {
+    if (!committedMembers.contains(node) || !group.getMemberNodes().contains(node)) {
+      throw new UnavailableException(
+          "node " + node + " is not a replica of partition " + partition);
+    }
+    expiries.put(node, loop.getMonotonicMillis() + holdMillis);
+    return new Grant(getAppliedIndex());
+  }
+
+  /**
+   * Completes when no replica can still send what an applied entry has removed. A removal is
+   * reported only after a leader has applied it, so the confirmation shows that this leader has
+   * applied all reported ones. Its heartbeat also brings the commit index to the holders.
+   */
+  public CompletableFuture<PartitionCall.Empty> awaitFence() {
+    return CompletableFuture.allOf(
+            group.confirmLeadership(),
+            completedFuture(PartitionCall.EMPTY).thenCompose(_ -> clearGates()))
+        .thenCompose(_ -> completeAt(formerMemberExpiry));
+  }
+
+  private CompletableFuture<?> clearGates() {
+    GateRequest request = new GateRequest(partition, getAppliedIndex());
+    expiries.values().removeIf(expiry -> expiry <= loop.getMonotonicMillis());
+    return Futures.callAll(
+        new TreeMap<>(expiries).entrySet(),
+        lease -> {
+          CompletableFuture<PartitionCall.Empty> clearance = completeAt(lease.getValue());
+          requestClearance(lease.getKey(), request, clearance);
+          return clearance;
+        });
+  }
+
+  private void requestClearance(
+      int node, GateRequest request, CompletableFuture<PartitionCall.Empty> clearance) {
+    if (!clearance.isDone()) {
+      Futures.onComplete(
+          loop,
+          request.send(rpc, node, holdMillis),
+          _ -> clearance.complete(PartitionCall.EMPTY),
+          _ -> loop.schedule(RETRY_DELAY_MILLIS, () -> requestClearance(node, request, clearance)));
+    }
+  }
+
+  private CompletableFuture<PartitionCall.Empty> completeAt(long timeMillis) {
+    long delayMillis = timeMillis - loop.getMonotonicMillis();
+    if (delayMillis <= 0) {
+      return completedFuture(PartitionCall.EMPTY);
+    }
+    return Futures.completeAfter(loop, delayMillis, PartitionCall.EMPTY);
+  }
+
+  private long getAppliedIndex() {
+    PartitionReplica replica = replicas.get(partition);
+    if (isClosed || replica == null) {
+      throw new UnavailableException("the leader of partition " + partition + " has changed");
+    }
+    return replica.getState().getAppliedIndex();
+  }
+}

@@ -1,0 +1,98 @@
+package io.epochsync.cluster.spi;
+
+import io.epochsync.cluster.control.state.HistoryLoss;
+import io.epochsync.cluster.control.state.HistoryRecord;
+import io.epochsync.cluster.control.state.InconsistencyRecord;
+import io.epochsync.consensus.UnavailableException;
+import io.epochsync.core.cursor.CursorKey;
+import io.epochsync.core.model.TeamRef;
+import io.epochsync.protocol.ApiException;
+import io.epochsync.protocol.ErrorCode;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One shard's cached copy of the controller's state. It stays usable while the controller is down.
+ * All methods and futures run on the event loop; futures fail with {@link UnavailableException}.
+ */
+public interface ClusterView {
+  int getLocalNode();
+
+  /** Returns the seed of hashes and cursors: the cluster's ID, or that of the restored cluster. */
+  long getDataId();
+
+  /** Returns whether the cluster was created for a restore that has not finished. */
+  boolean isAwaitingRestore();
+
+  int getPartitionCount();
+
+  /** Returns the committed feature level, which every node supports. */
+  int getFeatureLevel();
+
+  /** Returns the declared restores, and whether the cluster is closed to tablets. */
+  HistoryRecord getHistory();
+
+  /** Returns null unless partitions are known to disagree. */
+  @Nullable InconsistencyRecord findInconsistency();
+
+  /** Closes the cluster. Completes when every reachable node refuses tablets, and never fails. */
+  CompletableFuture<Void> reportLoss(HistoryLoss loss);
+
+  /** Completes when the nodes would detect a restore in place of files from before the call. */
+  CompletableFuture<Void> renewCloneMarkers();
+
+  /** Returns the keys that verify cursors. The first one signs new cursors. */
+  List<CursorKey> getCursorKeys();
+
+  /** Returns the nodes that hold {@code partition}, starting with its last known leader. */
+  List<Integer> getReplicaNodes(int partition);
+
+  /** Returns whether this node can have rows of {@code partition}, which this shard must own. */
+  boolean hasLocalStore(int partition);
+
+  /** Deletes the files of a corrupt store that this node has replaced at a start. */
+  CompletableFuture<Void> deleteReplacedStore();
+
+  /** Returns the nodes whose replicas of {@code partition} vote. */
+  List<Integer> getVoterNodes(int partition);
+
+  /** Returns the nodes of the cluster in ID order, without the removed ones. */
+  List<Integer> getNodes();
+
+  /** Completes when the cache has everything that the controller committed before the call. */
+  CompletableFuture<Void> synchronize();
+
+  /**
+   * Records durably that this node's disk has no data of each partition's first {@code newCounts}
+   * purges. Returns false instead if it has not recorded {@code baseCounts}.
+   */
+  CompletableFuture<Boolean> advanceErasedCounts(List<Long> baseCounts, List<Long> newCounts);
+
+  List<TeamRef> listCachedTeams();
+
+  /** Returns the base URL at which clients reach {@code node}. */
+  String getClientUrl(int node);
+
+  /** Returns the team from the cache, or null. Any thread may call this method. */
+  @Nullable TeamRef findCachedTeam(String team);
+
+  /**
+   * Returns the team, asking the controller if it is not cached. Empty means that it is unknown.
+   */
+  CompletableFuture<Optional<TeamRef>> resolveTeam(String team);
+
+  /** Returns the team, or fails with 404. */
+  default CompletableFuture<TeamRef> requireTeam(String team) {
+    return resolveTeam(team)
+        .thenApply(
+            found ->
+                found.orElseThrow(
+                    () ->
+                        new ApiException(ErrorCode.NOT_FOUND, "team " + team + " does not exist")));
+  }
+
+  /** Returns the team, after placing it on the least loaded partition if it is new. */
+  CompletableFuture<TeamRef> createTeam(String team);
+}

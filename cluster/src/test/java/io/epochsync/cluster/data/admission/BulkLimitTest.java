@@ -1,0 +1,77 @@
+package io.epochsync.cluster.data.admission;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.function.LongUnaryOperator;
+import org.junit.jupiter.api.Test;
+
+final class BulkLimitTest {
+  private static final long STEP_MILLIS = 100;
+
+  private final BulkLimit limit = new BulkLimit();
+  private long nowMillis;
+
+  @Test
+  void limitIsLargestWithoutLivePushes() {
+    drainBacklog(1 << 20, _ -> 500);
+    limit.adjustLimit(nowMillis + 2_000, 0, 0);
+    assertThat(limit.getBytes()).isEqualTo(BulkLimit.MAX_BYTES);
+  }
+
+  @Test
+  void limitSettlesWhereLivePushesBecomeSlow() {
+    for (int step = 0; step < 100; step++) {
+      nowMillis += STEP_MILLIS;
+      limit.recordLivePush(nowMillis, limit.getBytes() > 200_000 ? 40 : 10);
+      limit.adjustLimit(nowMillis, 500, 500);
+    }
+    assertThat(limit.getBytes()).isBetween(150_000L, 260_000L);
+  }
+
+  @Test
+  void limitReturnsToItsMinimumWithoutABacklog() {
+    drainBacklog(30 << 20, _ -> 100);
+    for (int step = 0; step < 20; step++) {
+      nowMillis += STEP_MILLIS;
+      limit.recordLivePush(nowMillis, 1);
+      limit.adjustLimit(nowMillis, 0, 0);
+    }
+    assertThat(limit.getBytes()).isEqualTo(BulkLimit.MIN_BYTES);
+  }
+
+  /** At the minimum limit, this backlog would take 96 s. */
+  @Test
+  void backlogDrainsAlthoughEveryCommitIsSlow() {
+    assertThat(drainBacklog(30 << 20, _ -> 100)).isLessThan(10_000);
+  }
+
+  @Test
+  void longBacklogKeepsItsShareWhileLiveWritesAreVerySlow() {
+    for (int step = 0; step < 60; step++) {
+      nowMillis += STEP_MILLIS;
+      limit.recordLivePush(nowMillis, step < 30 ? 100 : 400);
+      limit.adjustLimit(nowMillis, 0, 20_000);
+      if (step == 29) {
+        assertThat(limit.getBytes()).isEqualTo(BulkLimit.MAX_BYTES);
+      }
+    }
+    assertThat(limit.getBytes()).isEqualTo(BulkLimit.BACKLOG_BYTES);
+  }
+
+  /** Returns the duration. {@code commitMillis} maps the limit to the latency of any write. */
+  private long drainBacklog(long backlogBytes, LongUnaryOperator commitMillis) {
+    long startMillis = nowMillis;
+    for (long remainingBytes = backlogBytes; remainingBytes > 0; ) {
+      nowMillis += STEP_MILLIS;
+      long delayMillis = commitMillis.applyAsLong(limit.getBytes());
+      limit.recordLivePush(nowMillis, delayMillis);
+      long stepBytes = limit.getBytes() * STEP_MILLIS / delayMillis;
+      remainingBytes -= stepBytes;
+      limit.adjustLimit(
+          nowMillis,
+          nowMillis - startMillis,
+          Math.max(0, remainingBytes * STEP_MILLIS / stepBytes));
+    }
+    return nowMillis - startMillis;
+  }
+}

@@ -1,0 +1,58 @@
+package io.epochsync.core.page;
+
+import io.epochsync.core.memory.Payload;
+import io.epochsync.core.patient.ContentSnapshot;
+import io.epochsync.core.patient.PatientCopy;
+import io.epochsync.core.patient.PatientImage;
+import io.epochsync.core.team.SharedBuild;
+import io.epochsync.core.team.Team;
+import io.epochsync.protocol.Event;
+import io.epochsync.protocol.FrameCodec;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The payload of the frame that holds the whole state of a patient copy. The stamp is a feed offset
+ * below which the state includes every change.
+ *
+ * @param resumeOffset the reader's feed continues here, so the records must include every earlier
+ *     change, but need not include later ones
+ */
+record StateBuild(Team team, PatientCopy copy, long resumeOffset, boolean isForResync)
+    implements SharedBuild<Payload> {
+  @Override
+  public Object getKey() {
+    return copy.getIdentity();
+  }
+
+  @Override
+  public long getRequiredStamp() {
+    return Math.max(copy.getPurgeEndOffset(), Math.min(resumeOffset, copy.getChangeEndOffset()));
+  }
+
+  @Override
+  public Retention getRetention() {
+    return isForResync ? Retention.SPARE : Retention.LONG;
+  }
+
+  @Override
+  public Job<Payload> createJob(@Nullable Stamped<Payload> outdated) {
+    ContentSnapshot snapshot = copy.createSnapshot();
+    return new Job<>(
+        team.getFeed().getHeadOffset(),
+        store -> snapshot.readImage(store, PatientImage.Scope.RECORDS, this::encodePayload));
+  }
+
+  private Payload encodePayload(PatientImage image) {
+    long version = image.getVersion();
+    return Payload.wrap(
+        FrameCodec.encodeState(
+                new Event.State(
+                    copy.getPatient(),
+                    version,
+                    true,
+                    true,
+                    version,
+                    image.getRecords().encodeAll()))
+            .payload());
+  }
+}

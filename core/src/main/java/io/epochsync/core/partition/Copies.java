@@ -1,7 +1,0 @@
-package io.epochsync.core.partition;
-
-import io.epochsync.core.model.TeamRef;
-import java.util.List;
-
-/** Data of {@code byteCount} bytes that a patient's home passes on to each of {@code teams}. */
-public record Copies(List<TeamRef> teams, long byteCount) {}
