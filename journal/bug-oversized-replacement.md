@@ -6,6 +6,6 @@ An independent tester (a model) found it in both clients, with an edit above 1 M
 
 **Fix.** The call builds the mutation once before the withdrawal, without storing it. A store can still fail afterwards; the application then has the edit, and can repeat the call.
 
-**Test.** `SyncClientTest.oversizedReplacementWithdrawsNothing`, and `removals.test.js`.
+**Test.** `ReplacementTest.withdrawsNothingIfTheEditIsNotStored`, and `replacements.test.js`.
 
 **Cost.** The edit is encoded twice.

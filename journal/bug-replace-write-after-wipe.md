@@ -6,6 +6,6 @@ Found by an independent tester (a model). A slow listener delayed the Java callb
 
 **Fix.** In both clients, `replaceWrite` fails if the store was wiped since the call. The withdrawn write stays readable for reviewers.
 
-**Test.** `SyncClientTest.replacementIsNotQueuedAfterWipe`. The TypeScript window is a few microtasks, and has no test.
+**Test.** `ReplacementTest.needsForcedWipeAndQueuesNothingAfterIt`, and `replacements.test.js`.
 
 **Cost.** None.

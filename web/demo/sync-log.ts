@@ -45,11 +45,20 @@ export function addLogEntry(
   }
 }
 
+export function logWithdrawal(log: StoredValue<readonly LogEntry[]>, patient: string): void {
+  const text = `The held note for ${patient} has left the review queue. Reviewers can still read it.`;
+  addLogEntry(log, 'neutral', 'Withdrawn', text);
+}
+
 /**
  * Explains each event of `client` in `log`, newest first. Entries name patients by ID only, so the
  * log keeps nothing of a removed patient's data.
  */
-export function attachSyncLog(client: SyncClient, log: StoredValue<readonly LogEntry[]>): void {
+export function attachSyncLog(
+  client: SyncClient,
+  log: StoredValue<readonly LogEntry[]>,
+  isBeingReplaced: (key: string) => boolean,
+): void {
   const addEntry = addLogEntry.bind(undefined, log);
   client.addListener('notice', ({ team, notice }) => {
     const text = `${describeTarget(team, notice)} ${NOTICE_EXPLANATIONS[notice.reason]}`;
@@ -65,6 +74,8 @@ export function attachSyncLog(client: SyncClient, log: StoredValue<readonly LogE
     const text = explainResult(mutation.patient, result);
     if (isCopied(result)) {
       addEntry('success', 'Copied', text);
+    } else if (result.reason === 'discarded' && isBeingReplaced(mutation.key)) {
+      logWithdrawal(log, mutation.patient);
     } else {
       addEntry(
         STATUS_SEVERITIES[result.status],

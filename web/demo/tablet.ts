@@ -7,7 +7,7 @@ import type { TabletConfig } from './config.js';
 import { Drafts } from './drafts.js';
 import type { Draft } from './drafts.js';
 import { StoredValue } from './stored-value.js';
-import { addLogEntry, attachSyncLog } from './sync-log.js';
+import { addLogEntry, attachSyncLog, logWithdrawal } from './sync-log.js';
 import type { LogEntry } from './sync-log.js';
 import { getText } from './texts.js';
 
@@ -38,13 +38,13 @@ export class Tablet {
     this.selectedPatient = new StoredValue<string | null>(`${storeName}/selection`, null);
     this.drafts = new Drafts(`${storeName}/drafts`, []);
     this.log = new StoredValue<readonly LogEntry[]>(`${storeName}/log`, []);
-    attachSyncLog(client, this.log);
+    attachSyncLog(client, this.log, (key) => this.isBeingReplaced(key));
     for (const name of ['change', 'result', 'notice'] as const) {
       client.addListener(name, () => void this.readStore());
     }
     client.addListener('result', ({ mutation, result }) => {
       const draft = this.drafts.findDraft(mutation.patient);
-      if (draft?.replacedKey === mutation.key) {
+      if (draft?.replacedKey === mutation.key && !this.isBeingReplaced(mutation.key)) {
         this.updateReplacement(draft, result.reason);
       }
     });
@@ -134,7 +134,9 @@ export class Tablet {
     }
     if (this.writes.some(({ key }) => key === replacedKey)) {
       await this.client.replaceWrite(replacedKey, edit, options);
-      this.logWithdrawal(patient);
+      if (!(await this.client.listWrites()).some(({ key }) => key === replacedKey)) {
+        logWithdrawal(this.log, patient);
+      }
     } else {
       await this.client.write(edit);
     }
@@ -149,9 +151,14 @@ export class Tablet {
 
   async withdrawWrite({ patient, key }: QueuedMutation): Promise<void> {
     await this.client.withdrawWrite(patient, key, this.createCallOptions());
-    this.logWithdrawal(patient);
+    logWithdrawal(this.log, patient);
     this.drafts.eraseDrafts(({ replacedKey, isModified }) => replacedKey === key && !isModified);
     await this.readStore();
+  }
+
+  /** Returns whether a stored edit awaits the withdrawal of the held write `key`. */
+  isBeingReplaced(key: string): boolean {
+    return this.writes.some(({ replacedKey }) => replacedKey === key);
   }
 
   /** Returns other users' held writes to `patient`, which are known only while it is selected online. */
@@ -225,11 +232,6 @@ export class Tablet {
   private logErasedDraft(patient: string): void {
     const text = `The draft for ${patient} is erased, because its patient, record or write was purged.`;
     addLogEntry(this.log, 'error', 'Removed', text, 'purged');
-  }
-
-  private logWithdrawal(patient: string): void {
-    const text = `The held note for ${patient} has left the review queue. Reviewers can still read it.`;
-    addLogEntry(this.log, 'neutral', 'Withdrawn', text);
   }
 
   private async readStore(): Promise<void> {

@@ -8,6 +8,7 @@ const RESULT_EXPLANATIONS: Record<string, string> = {
   base_lost: 'builds on a change that a restore has lost. The server keeps it for review.',
   purged: 'is erased, because its patient or record was purged.',
   discarded: 'was discarded, and is erased from this tablet. Reviewers can still read it.',
+  withdrawal_refused: 'is not sent, because a reviewer has decided on the note that it replaces.',
   write_purged: 'was discarded and purged by the administrator, and is erased.',
 };
 

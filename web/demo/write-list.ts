@@ -33,11 +33,14 @@ function renderWrite(tablet: Tablet, write: QueuedMutation): unknown {
   </li>`;
 }
 
-/** Returns undefined unless `write` is held and the tablet still has its patient and its text. */
+/** Returns undefined unless `write` is being replaced, or is held and the tablet still has its patient and its text. */
 function renderResolution(tablet: Tablet, write: QueuedMutation): unknown {
   const { key, patient, operations, result } = write;
   const [operation] = operations;
   const view = tablet.views.get(patient);
+  if (tablet.isBeingReplaced(key)) {
+    return html`<p class="hint">Your edit replaces it as soon as the server answers.</p>`;
+  }
   if (result?.status !== 'held' || !view || !operation) {
     return undefined;
   }

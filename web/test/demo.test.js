@@ -61,8 +61,8 @@ function getPatientButton(patient, name) {
   return getButton(page.locator('#assignments li', { hasText: patient }), name);
 }
 
-async function assignPatient(patient, team) {
-  await getPatientButton(patient, team).click();
+async function assignPatient(patient, team, buttonName = team) {
+  await getPatientButton(patient, buttonName).click();
   await administrator.getByText(`${patient} is now assigned to ${team}.`).waitFor();
 }
 
@@ -323,6 +323,12 @@ it('holds a replacement if the note changed again after its form opened', async 
   assert.equal((await readNoteFields('p-103', 'Glucose')).note, 'Glucose 170');
 });
 
+async function saveReplacement(text) {
+  await getButton(south, 'Replace').click();
+  await south.getByRole('textbox').fill(text);
+  await getButton(south, 'Save').click();
+}
+
 async function sendAdminRequest(path, body) {
   const { baseUrls, adminToken } = await (await fetch(`${demo.urls[0]}config.json`)).json();
   const cluster = Object.assign(new TestCluster(), { adminUrl: baseUrls[0] });
@@ -342,6 +348,45 @@ it('erases the unchanged copy of a held note from its form when the note is disc
   await discardHeldWrite('p-103');
 
   await waitForErasure('Glucose 166');
+});
+
+it('keeps a replacement across a reload that loses the answer to its withdrawal', async () => {
+  await createConflict('Glucose 171', 'Glucose 172');
+  const countRejections = () => south.getByLabel('Sync log').getByText('Rejected').count();
+  const rejectionCount = await countRejections();
+  await page.route('**/held/withdraw', (route) => route.fetch());
+  await saveReplacement('Glucose 173');
+  await administrator.getByText('No write is held.').waitFor();
+  await waitForTexts(south.getByLabel('Held and rejected').locator('li'), []);
+
+  await page.reload();
+  await south.getByLabel('Notes').getByText('Glucose 173').waitFor();
+  await page.unrouteAll({ behavior: 'ignoreErrors' });
+  await page.reload();
+
+  await north.getByLabel('Notes').getByText('Glucose 173').waitFor();
+  await waitForTexts(south.locator('.write'), []);
+  assert.equal(await south.getByRole('textbox').inputValue(), '');
+  assert.equal(await countRejections(), rejectionCount);
+});
+
+it('holds a replacement that is saved after a reassignment', async () => {
+  await createConflict('Glucose 174', 'Glucose 175');
+  await getButton(south, 'Replace').click();
+  await south.getByRole('textbox').fill('Glucose 176');
+  await assignPatient('p-103', 'North');
+  await south.getByText('If you save this draft, it is held for review.').waitFor();
+
+  await getButton(south, 'Save').click();
+
+  await waitUntil(async () => assert.equal(await getButton(administrator, 'Review').count(), 2));
+  assert.equal((await readNoteFields('p-103', 'Glucose')).note, 'Glucose 174');
+  await discardHeldWrite('p-103');
+  await discardHeldWrite('p-103');
+  await assignPatient('p-103', 'North and South', 'Both');
+  await waitForTexts(south.locator('.write'), []);
+  await waitForPatients(south, ['p-101', 'p-103', 'p-105']);
+  await selectPatient(south, 'p-103');
 });
 
 it('erases the edited copy of a held note when the note is discarded and purged', async () => {

@@ -2,20 +2,23 @@ import { createAbortError, getAbortReason, throwIfAborted } from './abort.js';
 import { createConfig } from './config.js';
 import type { ClientConfig, ClientOptions } from './config.js';
 import { ClientClosedError, IdentityError } from './errors.js';
+import type { ApiError } from './errors.js';
 import { Listeners } from './listeners.js';
 import type { ClientEvents } from './listeners.js';
 import { LocalDatabase } from './local/local-database.js';
 import type { LocalState } from './local/local-state.js';
 import type { PatientView } from './local/patient-views.js';
 import type { QueuedMutation } from './local/upload-queue.js';
+import { WITHDRAWAL_REFUSED } from './local/write-tracker.js';
 import { checkIdentifier } from './protocol/limits.js';
 import { validateEdit } from './protocol/mutation.js';
-import type { AwaitingWrite, Edit } from './protocol/mutation.js';
+import type { AwaitingWrite, Edit, ValidEdit } from './protocol/mutation.js';
 import { Semaphore } from './semaphore.js';
 import { SyncContext } from './sync/sync-context.js';
 import { SyncSession } from './sync/sync-session.js';
 import { TaskRunner } from './sync/task-runner.js';
 import type { Transport } from './sync/transport.js';
+import { requestWithdrawal } from './sync/withdrawal.js';
 
 const MAX_FLUSH_INTERVAL_MILLIS = 10_000;
 const WIPE_MESSAGE = 'the store is being wiped';
@@ -132,8 +135,10 @@ export class SyncClient {
    * Queues `edit` durably, makes it visible, and returns its idempotency key. An edit of a patient
    * that this device has lost is queued too, and the server holds it for review.
    */
-  write(edit: Edit): Promise<string> {
-    return this.queueEdit(edit, this.createWipeCheck());
+  async write(edit: Edit): Promise<string> {
+    const key = await this.storeEdit(validateEdit(edit), this.createWipeCheck());
+    this.notifyWrite();
+    return key;
   }
 
   /** Returns a function that throws once the store was wiped. Its next owner must not push an earlier edit. */
@@ -150,17 +155,19 @@ export class SyncClient {
     };
   }
 
-  private async queueEdit(edit: Edit, checkNotWiped: () => void): Promise<string> {
-    const validEdit = validateEdit(edit);
+  private async storeEdit(edit: ValidEdit, checkNotWiped: () => void): Promise<string> {
     const { hasOwner, key } = await this.runAsOwner('transact', async (state) => {
       checkNotWiped();
-      return { key: await state.enqueue(validEdit), hasOwner: state.device.owner !== undefined };
+      return { key: await state.enqueue(edit), hasOwner: state.device.owner !== undefined };
     });
-    (this.followingSession ?? this.syncSession)?.notifyWrite();
     if (!hasOwner) {
       await this.context.tokens.refreshIdentity();
     }
     return key;
+  }
+
+  private notifyWrite(): void {
+    (this.followingSession ?? this.syncSession)?.notifyWrite();
   }
 
   /** Returns the teams that have synced within `maxOfflineDurationMillis`, in ascending order. */
@@ -208,22 +215,39 @@ export class SyncClient {
    * `ApiError` if the device has lost the patient, or if a reviewer has released the write.
    */
   async withdrawWrite(patient: string, key: string, options: CallOptions = {}): Promise<void> {
-    await this.sendWithdrawal(patient, key, options);
+    checkIdentifier('patient', patient);
+    checkIdentifier('key', key);
+    await this.callServer(options, (transport, baseUrl) =>
+      transport.withdrawWrite(baseUrl, patient, key),
+    );
     await this.dismissWrite(key);
   }
 
-  /** Withdraws the held write `key`, and only then queues `edit`, whose key it returns. */
+  /**
+   * Stores `edit` durably, and queues it once the server has withdrawn the held write `key` or the device
+   * has lost the patient. Returns the key of `edit`, also if the server has not answered: each sync then
+   * repeats the withdrawal. Throws an `ApiError` if the write is no longer held, and keeps `edit` as rejected.
+   */
   async replaceWrite(key: string, edit: Edit, options: CallOptions = {}): Promise<string> {
-    const validEdit = validateEdit(edit);
+    checkIdentifier('key', key);
+    throwIfAborted(options.signal);
+    const { wipeCount } = this;
     const checkNotWiped = this.createWipeCheck();
-    await this.runAsOwner('read', (state) => {
-      checkNotWiped();
-      return state.checkEdit(validEdit);
+    const newKey = await this.storeEdit({ ...validateEdit(edit), replacedKey: key }, checkNotWiped);
+    const refusal = await this.withdrawReplacedWrite(newKey, options).catch((error: unknown) => {
+      // After an exception, the caller would save `edit` a second time.
+      if (!this.isClosed && wipeCount === this.wipeCount) {
+        this.listeners.emit('error', error);
+      }
     });
-    await this.sendWithdrawal(validEdit.patient, key, options);
-    const newKey = await this.queueEdit(edit, checkNotWiped);
-    // After an exception, the caller would save `edit` a second time.
-    await this.dismissWrite(key).catch((error: unknown) => this.listeners.emit('error', error));
+    this.notifyWrite();
+    checkNotWiped();
+    if (wipeCount !== this.wipeCount) {
+      throw createAbortError(WIPE_MESSAGE);
+    }
+    if (refusal) {
+      throw refusal;
+    }
     return newKey;
   }
 
@@ -266,12 +290,29 @@ export class SyncClient {
     await this.database.close();
   }
 
-  private sendWithdrawal(patient: string, key: string, options: CallOptions): Promise<void> {
-    checkIdentifier('patient', patient);
-    checkIdentifier('key', key);
-    return this.callServer(options, (transport, baseUrl) =>
-      transport.withdrawWrite(baseUrl, patient, key),
-    );
+  /** Sends the withdrawal for the replacement `key`. Returns the response if that has rejected it. */
+  private async withdrawReplacedWrite(
+    key: string,
+    options: CallOptions,
+  ): Promise<ApiError | undefined> {
+    let rejection: ApiError | undefined;
+    await this.callServer(options, async (transport, baseUrl) => {
+      const mutation = await this.database.read(({ queue }) => queue.get(key));
+      if (mutation?.replacedKey !== undefined) {
+        const { patient, replacedKey } = mutation;
+        const { outcome, refusal } = await requestWithdrawal(
+          transport,
+          baseUrl,
+          patient,
+          replacedKey,
+        );
+        rejection = await this.database.transact(({ writes, queue }) => {
+          writes.recordWithdrawal(key, outcome);
+          return queue.get(key)?.result?.reason === WITHDRAWAL_REFUSED ? refusal : undefined;
+        });
+      }
+    });
+    return rejection;
   }
 
   /** Repeats `request` after transient failures, as `sync` does. */

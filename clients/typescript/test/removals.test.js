@@ -89,20 +89,6 @@ it('erases in the same sync a write that is held after its removal and status ca
   assert.deepEqual(await listStoredRecords(), []);
 });
 
-it('withdraws nothing for a replacement that is too large', async (context) => {
-  const withdraw = context.mock.fn(() => Response.json({ results: [] }));
-  const client = await openClient(context, { withdraw });
-  await client.sync();
-  const edit = createEdit(PATIENT, 'visit', {
-    photo: 'x'.repeat(600_000),
-    scan: 'y'.repeat(600_000),
-  });
-
-  await assert.rejects(client.replaceWrite('held-key', edit), RangeError);
-
-  assert.equal(withdraw.mock.callCount(), 0);
-});
-
 it('fails a sync while removed text stays in the files', async (context) => {
   const store = await openSqliteStore(':memory:');
   const handlers = {};

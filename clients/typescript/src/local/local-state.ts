@@ -179,11 +179,6 @@ export class LocalState {
     return this.views.enqueue(edit, this.listVisibleTeams(), this.policy.getNowMillis());
   }
 
-  /** Throws what `enqueue` would throw for `edit`. */
-  async checkEdit(edit: ValidEdit): Promise<void> {
-    await this.views.createMutation(edit, this.listVisibleTeams(), this.policy.getNowMillis());
-  }
-
   /** Gives each write of an earlier release its team's history, which includes that of its base. */
   addMissingHistories(): void {
     for (const mutation of this.queue.hasLegacyMutations ? this.queue.listAll() : []) {

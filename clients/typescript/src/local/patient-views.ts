@@ -102,7 +102,7 @@ export class PatientViews {
   }
 
   /** Changes nothing, and throws if the mutation would be too large. */
-  async createMutation(
+  private async createMutation(
     { form: givenForm, ...edit }: ValidEdit,
     visibleTeams: readonly TeamReplica[],
     nowMillis: number,

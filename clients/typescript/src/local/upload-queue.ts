@@ -9,6 +9,8 @@ const KEY_PREFIX = 'mutation/';
 /** A mutation of this device and what became of it. `result` is absent until the server answers. */
 export interface QueuedMutation extends Mutation {
   readonly result?: MutationResult | undefined;
+  /** The held write that must be withdrawn before this one is pushed. Only the state `replacing` has it. */
+  readonly replacedKey?: string | undefined;
   /** Whether operations on purged data were removed from `operations`. */
   readonly isPurgedDataErased?: boolean;
   /** The records of those operations. */

@@ -8,6 +8,7 @@ import type { QueuedMutation, UploadQueue } from './upload-queue.js';
 import { getKeyMillis } from '../protocol/keys.js';
 import { BaseLowering } from './base-lowering.js';
 import { hasSameOperations } from './write-matcher.js';
+import { getWriteState } from './write-state.js';
 
 /**
  * Queues writes again that a server has lost in a restore from older disks. They keep their keys and
@@ -114,14 +115,16 @@ export class WriteReplayer {
     for (const patient of patients) {
       const lowering = new BaseLowering(this.saves);
       for (const mutation of this.queue.listForPatient(patient)) {
-        const { key, result, needsReview, retainedAtMillis } = mutation;
+        const { key, needsReview, retainedAtMillis } = mutation;
         const { after, baseVersion } = lowering.lowerBase(mutation);
         this.putMutation({
           ...mutation,
           baseVersion,
           after: after?.map((entry) => ({ ...entry, version: undefined })),
           isBaseFinal: true,
-          needsReview: !result && (needsReview === true || getKeyMillis(key) <= sentKeyMillis),
+          needsReview:
+            getWriteState(mutation) === 'queued' &&
+            (needsReview === true || getKeyMillis(key) <= sentKeyMillis),
           ...(retainedAtMillis !== undefined && { result: undefined, ownsVersion: false }),
         });
         this.hasRequeued ||= retainedAtMillis !== undefined;

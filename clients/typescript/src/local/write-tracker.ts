@@ -15,6 +15,7 @@ import {
 import type { QueuedMutation, UploadQueue } from './upload-queue.js';
 import type { WriteReplayer } from './write-replayer.js';
 import { decodeState, isReflectedIn } from './write-matcher.js';
+import type { WithdrawalOutcome } from './write-state.js';
 
 /** A mutation as it was at the request, and the server's answer for it. */
 export interface Answer<Result> {
@@ -24,10 +25,12 @@ export interface Answer<Result> {
 
 const MAX_RETAINED_COUNT = 10_000;
 const PURGED_RESULT: MutationResult = { status: 'rejected', reason: 'purged' };
+export const WITHDRAWAL_REFUSED = 'withdrawal_refused';
 
 /**
  * The life cycle of this device's mutations.
  *
+ * - A replacing one is queued or rejected by the answer to its withdrawal.
  * - A queued one stays until a result or a purge of all its records.
  * - An applied one stays until the copy includes it, and is then retained for a replay.
  *   Its dependents keep its version.
@@ -184,6 +187,30 @@ export class WriteTracker {
     });
     this.recordAcknowledgements(resolved);
     this.replayer.replayPatients(collectPatients(answers.filter(isDependencyLost)));
+  }
+
+  /**
+   * Stores the answer to the withdrawal for the replacement `key`. Returns false if the withdrawal
+   * must be repeated, after the replay of the replaced write.
+   */
+  recordWithdrawal(key: string, outcome: WithdrawalOutcome): boolean {
+    const mutation = this.queue.get(key);
+    if (mutation?.replacedKey === undefined) {
+      return true;
+    }
+    const replaced = this.queue.get(mutation.replacedKey);
+    if (outcome === 'not_found' && replaced?.patient === mutation.patient && replaced.needsReview) {
+      return false;
+    }
+    if (outcome === 'decided' || outcome === 'not_found') {
+      this.resolveMutation(mutation, { status: 'rejected', reason: WITHDRAWAL_REFUSED });
+    } else {
+      this.putMutation({ ...mutation, replacedKey: undefined });
+    }
+    if (outcome === 'withdrawn') {
+      this.dismissMutation(mutation.replacedKey);
+    }
+    return true;
   }
 
   /** Stores the answers of a status call. */
@@ -534,7 +561,7 @@ export class WriteTracker {
 
   private resolveMutation(mutation: QueuedMutation, result: MutationResult): QueuedMutation {
     this.resolvedMutations.set(mutation.key, mutation);
-    return this.putMutation({ ...mutation, result });
+    return this.putMutation({ ...mutation, result, replacedKey: undefined });
   }
 
   private putMutation(mutation: QueuedMutation): QueuedMutation {

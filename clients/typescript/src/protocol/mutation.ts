@@ -54,6 +54,8 @@ export interface Mutation {
 /** A validated copy of an `Edit`. */
 export interface ValidEdit extends Omit<Mutation, 'key' | 'baseVersion' | 'history' | 'after'> {
   readonly form: Form | undefined;
+  /** The held write that must be withdrawn before the edit is pushed. */
+  readonly replacedKey?: string;
 }
 
 /** The server's answer for one mutation. */

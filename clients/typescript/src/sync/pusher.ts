@@ -1,6 +1,7 @@
 import { ApiError, createRetryError, isRequestRefused, QuotaError } from '../errors.js';
 import type { QueuedMutation, UploadQueue } from '../local/upload-queue.js';
 import { isDependencyLost } from '../local/write-tracker.js';
+import { getWriteState } from '../local/write-state.js';
 import type { ConflictRules } from '../protocol/conflict-rules.js';
 import { PushEncoder } from '../protocol/push.js';
 import type { Attempt, AttemptOutcome } from './attempt.js';
@@ -8,6 +9,7 @@ import { selectBatch, SizeLimit } from './size-limit.js';
 import type { RequestBatch } from './size-limit.js';
 import type { LocalState } from '../local/local-state.js';
 import { getKeyMillis } from '../protocol/keys.js';
+import { requestWithdrawal } from './withdrawal.js';
 
 /** Bounds what a lost connection makes the client send again. */
 const MAX_PUSH_BYTES = 512 << 10;
@@ -52,27 +54,34 @@ export function listPushGroups(queue: UploadQueue): PushGroup[] {
  *
  * Only a mutation's own result takes it out of the queue. A failure of the whole request makes the
  * next one smaller, and a mutation that always fails delays only those of its patient.
+ *
+ * If the first mutation is a replacement, it sends that one's withdrawal instead.
  */
 export async function pushMutations(
-  { database, transport, route }: Attempt,
+  attempt: Attempt,
   group: PushGroup,
   push: PushState,
   rules: ConflictRules,
 ): Promise<AttemptOutcome> {
-  const listMutations = ({ queue }: LocalState): QueuedMutation[] => {
-    const patients = queue.listPatients().filter((patient) => !push.failedPatients.has(patient));
-    return listQueuedMutations(queue, [...patients, ...push.failedPatients])
-      .filter((mutations) => isInGroup(mutations, group))
-      .flatMap((mutations) => (group.isLarge ? mutations : takeSmallPrefix(mutations)));
-  };
+  const { database, transport, route } = attempt;
   const token = (await database.read((state) => hasUnsentMutations(state, group)))
     ? await transport.probeConnection(route.selectBaseUrl())
     : undefined;
-  const { mutations, history, sentKeyMillis } = await database.read((state) => {
-    const mutations = listMutations(state);
-    state.writes.recordPush(mutations);
-    return { mutations, history: state.device.history, sentKeyMillis: state.device.sentKeyMillis };
-  });
+  const { replacement, mutations, history, sentKeyMillis } = await database.read(
+    ({ queue, writes, device: { history, sentKeyMillis } }) => {
+      const lists = listInPushOrder(queue, push).filter((mutations) => isInGroup(mutations, group));
+      if (lists[0] && startsWithReplacement(lists[0])) {
+        return { replacement: lists[0][0], mutations: [], history, sentKeyMillis };
+      }
+      const mutations = lists.flatMap((mutations) => takePushablePrefix(mutations, group));
+      writes.recordPush(mutations);
+      return { mutations, history, sentKeyMillis };
+    },
+  );
+  if (replacement) {
+    await withdrawReplacedWrite(attempt, replacement, push);
+    return 'incomplete';
+  }
   const firstPatient = mutations[0]?.patient;
   if (firstPatient === undefined) {
     push.failedPatients.clear();
@@ -149,6 +158,39 @@ export async function pushMutations(
   return 'incomplete';
 }
 
+/** Returns each patient's unanswered mutations: first those to push, then replacements, then failed ones. */
+function listInPushOrder(queue: UploadQueue, { failedPatients }: PushState): QueuedMutation[][] {
+  const patients = queue.listPatients().filter((patient) => !failedPatients.has(patient));
+  const lists = listQueuedMutations(queue, patients);
+  return [
+    ...lists.filter((mutations) => !startsWithReplacement(mutations)),
+    ...lists.filter(startsWithReplacement),
+    ...listQueuedMutations(queue, [...failedPatients]),
+  ];
+}
+
+function startsWithReplacement([first]: readonly QueuedMutation[]): boolean {
+  return first !== undefined && getWriteState(first) === 'replacing';
+}
+
+/** After a failure, the next attempt starts with the other patients. */
+async function withdrawReplacedWrite(
+  { database, transport, route }: Attempt,
+  { key, patient, replacedKey = '' }: QueuedMutation,
+  push: PushState,
+): Promise<void> {
+  push.recordFailedPatient(patient);
+  const { outcome } = await requestWithdrawal(
+    transport,
+    route.selectBaseUrl(),
+    patient,
+    replacedKey,
+  );
+  await database.transact(({ writes }) => writes.recordWithdrawal(key, outcome));
+  push.failedPatients.delete(patient);
+  route.recordProgress();
+}
+
 function hasUnsentMutations({ queue, device }: LocalState, group: PushGroup): boolean {
   return (
     device.history !== undefined &&
@@ -168,10 +210,13 @@ function getGroup([first]: readonly QueuedMutation[]): PushGroup {
   return { team: first?.team, isLarge: textLength > INITIAL_PUSH_BYTES };
 }
 
-/** Returns the mutations before the first large one, which a later push sends. */
-function takeSmallPrefix(mutations: QueuedMutation[]): QueuedMutation[] {
-  const largeIndex = mutations.findIndex((mutation) => getGroup([mutation]).isLarge);
-  return largeIndex < 0 ? mutations : mutations.slice(0, largeIndex);
+/** Returns the mutations before the first replacement, and in a small group before the first large one. */
+function takePushablePrefix(mutations: QueuedMutation[], group: PushGroup): QueuedMutation[] {
+  const endIndex = mutations.findIndex(
+    (mutation) =>
+      getWriteState(mutation) === 'replacing' || (!group.isLarge && getGroup([mutation]).isLarge),
+  );
+  return endIndex < 0 ? mutations : mutations.slice(0, endIndex);
 }
 
 function isInGroup(mutations: readonly QueuedMutation[], { team, isLarge }: PushGroup): boolean {

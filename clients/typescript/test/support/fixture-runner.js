@@ -1,6 +1,7 @@
 // Runs on every platform, so it returns what it observed instead of asserting.
 import { Listeners } from '../../dist/listeners.js';
 import { LocalDatabase } from '../../dist/local/local-database.js';
+import { getWriteState } from '../../dist/local/write-state.js';
 import { getKeyMillis } from '../../dist/protocol/keys.js';
 import { validateEdit } from '../../dist/protocol/mutation.js';
 import { readPages } from '../../dist/protocol/page-reader.js';
@@ -91,6 +92,10 @@ class FixtureRunner {
     await this.database.open();
   }
 
+  findKey(expectedName) {
+    return [...this.namesByKey].find(([, name]) => name === expectedName)[0];
+  }
+
   async hasRowWithText(text) {
     return [...(await this.store.readMetadata()).values()].some((row) => row.includes(text));
   }
@@ -103,10 +108,15 @@ class FixtureRunner {
       const view = await this.database.read((state) => state.readPatient(step.openForm.patient));
       this.formsByName.set(step.openForm.name, JSON.parse(JSON.stringify(view.version)));
     } else if (step.dismiss) {
-      const [key] = [...this.namesByKey].find(([, name]) => name === step.dismiss);
+      const key = this.findKey(step.dismiss);
       yield [await this.database.transact(({ writes }) => writes.dismissMutation(key)), true];
     } else if (step.write) {
       yield* this.writeEdit(step.write);
+    } else if (step.withdrawal) {
+      const { name, outcome } = step.withdrawal;
+      await this.database.transact(({ writes }) =>
+        writes.recordWithdrawal(this.findKey(name), outcome),
+      );
     } else if (step.push) {
       yield* this.recordResults(step.push);
     } else if (step.status) {
@@ -165,15 +175,16 @@ class FixtureRunner {
     ];
   }
 
-  async *writeEdit({ name, form, onConflict, refused, ...edit }) {
+  async *writeEdit({ name, form, replaces, onConflict, refused, ...edit }) {
     const enqueueEdit = (state) =>
-      state.enqueue(
-        validateEdit({
+      state.enqueue({
+        replacedKey: replaces && this.findKey(replaces),
+        ...validateEdit({
           ...edit,
           baseVersion: this.formsByName.get(form),
           ...(onConflict && { holdOnConflict: onConflict === 'hold' }),
         }),
-      );
+      });
     if (refused) {
       yield [await getErrorName(this.database.transact(enqueueEdit)), 'TypeError'];
       return;
@@ -186,7 +197,10 @@ class FixtureRunner {
 
   async *recordResults({ expect, results }) {
     const queued = await this.database.read(({ queue }) =>
-      queue.listPatients().flatMap((patient) => queue.listQueued(patient)),
+      queue
+        .listPatients()
+        .flatMap((patient) => queue.listQueued(patient))
+        .filter((mutation) => getWriteState(mutation) === 'queued'),
     );
     queued.sort((left, right) => (left.key < right.key ? -1 : 1));
     const push = decodePush(encodePush(queued, new SizeLimit(1, Infinity)).body);
@@ -266,11 +280,11 @@ class FixtureRunner {
     if (writes) {
       const mutations = await this.database.read((state) => state.listVisibleWrites());
       yield [
-        mutations.map(({ key, result, operations }) => ({
-          name: this.namesByKey.get(key),
-          status: result?.status ?? 'queued',
-          ...(result && { reason: result.reason }),
-          records: operations.map(({ record }) => record),
+        mutations.map((mutation) => ({
+          name: this.namesByKey.get(mutation.key),
+          status: getWriteState(mutation),
+          ...(mutation.result && { reason: mutation.result.reason }),
+          records: mutation.operations.map(({ record }) => record),
         })),
         writes,
       ];

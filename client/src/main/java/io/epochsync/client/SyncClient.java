@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The client of one user on one device. Reads and writes are local and work offline; the network is
@@ -111,12 +112,7 @@ public final class SyncClient implements AutoCloseable {
   public String write(Edit edit) {
     return callAsOwner(
         () -> {
-          LocalWrite write = writeQueue.enqueue(edit);
-          if (context.ownership.getOwner() == null) {
-            // The owner must be the author of this write, not the user of a later token.
-            context.tokenSource.refreshToken();
-          }
-          engine.addUpload(write);
+          LocalWrite write = storeEdit(edit, null);
           engine.advance();
           return write.mutation().key();
         });
@@ -170,22 +166,36 @@ public final class SyncClient implements AutoCloseable {
    * patient, or if a reviewer has released the write.
    */
   public CompletableFuture<Void> withdrawWrite(String patient, String key, Duration timeout) {
-    return sendWithdrawal(patient, key, timeout).thenRun(() -> dismissWrite(key));
+    Edit.requireIdentifier("patient", patient);
+    Edit.requireIdentifier("key", key);
+    return callAsOwner(() -> startWithdrawal(patient, key, timeout))
+        .thenRun(() -> dismissWrite(key));
   }
 
   /**
-   * Withdraws the held write {@code key}, and only then queues {@code edit}, whose key is the
-   * result.
+   * Stores {@code edit} durably, and queues it once the server has withdrawn the held write {@code
+   * key} or the device has lost the patient. Each sync repeats an unanswered withdrawal.
+   *
+   * @return a future with the key of {@code edit}, also if the server has not answered within
+   *     {@code timeout}. It fails with {@link SyncException} if the write is no longer held, and
+   *     the store then keeps {@code edit} as rejected.
    */
   public CompletableFuture<String> replaceWrite(String key, Edit edit, Duration timeout) {
-    SyncEngine startEngine =
-        callAsOwner(
-            () -> {
-              writeQueue.validateEdit(edit);
-              return engine;
-            });
-    return sendWithdrawal(edit.patient(), key, timeout)
-        .thenApply(unused -> callLocked(() -> queueReplacement(startEngine, key, edit)));
+    Edit.requireIdentifier("key", key);
+    ClientConfig.requirePositive("timeout", timeout);
+    return callAsOwner(
+        () -> {
+          LocalWrite write = storeEdit(edit, key);
+          if (!write.isQueued()) {
+            return CompletableFuture.completedFuture(write.mutation().key());
+          }
+          SyncEngine startEngine = engine;
+          writeQueue.replacements.recordCallStart(write);
+          return startWithdrawal(edit.patient(), key, timeout)
+              .handle(
+                  (unused, failure) ->
+                      finishReplacement(startEngine, write, (SyncException) failure));
+        });
   }
 
   /** Makes a following client ask for the outcome of its held writes now. Each sync asks too. */
@@ -251,31 +261,40 @@ public final class SyncClient implements AutoCloseable {
     }
   }
 
-  /** A wipe replaces the engine, and the store's next owner must not push {@code edit}. */
-  private String queueReplacement(SyncEngine startEngine, String key, Edit edit) {
-    if (!engine.equals(startEngine)) {
-      throw new SyncException("the store was wiped", null);
+  private LocalWrite storeEdit(Edit edit, @Nullable String replacedKey) {
+    LocalWrite write = writeQueue.enqueue(edit, replacedKey);
+    if (context.ownership.getOwner() == null) {
+      // The owner must be the author of this write, not the user of a later token.
+      context.tokenSource.refreshToken();
     }
-    String newKey = write(edit);
-    try {
-      dismissWrite(key);
-    } catch (StorageException e) {
-      // After an exception, the caller would save the edit a second time.
-      context.reportStorageFailure(e);
-    }
-    return newKey;
+    engine.addUpload(write);
+    return write;
   }
 
-  private CompletableFuture<?> sendWithdrawal(String patient, String key, Duration timeout) {
-    Edit.requireIdentifier("patient", patient);
-    Edit.requireIdentifier("key", key);
-    return callAsOwner(
-        () ->
-            engine.startCall(
-                RequestEncoder.getHeldPath(patient) + "/withdraw",
-                RequestEncoder.encodeWithdrawal(key),
-                body -> ResponseDecoder.decodeStatuses(body, 1),
-                timeout));
+  private String finishReplacement(
+      SyncEngine startEngine, LocalWrite write, @Nullable SyncException failure) {
+    synchronized (context) {
+      writeQueue.replacements.recordCallEnd(write);
+      if (!engine.equals(startEngine)) {
+        throw new SyncException("the store was wiped", null);
+      }
+      if (!context.isClosed) {
+        try {
+          writeQueue.replacements.storeCallResult(write, failure);
+        } finally {
+          engine.advance();
+        }
+      }
+      return write.mutation().key();
+    }
+  }
+
+  private CompletableFuture<?> startWithdrawal(String patient, String key, Duration timeout) {
+    return engine.startCall(
+        RequestEncoder.getWithdrawalPath(patient),
+        RequestEncoder.encodeWithdrawal(key),
+        body -> ResponseDecoder.decodeStatuses(body, 1),
+        timeout);
   }
 
   private void runLocked(Runnable action) {

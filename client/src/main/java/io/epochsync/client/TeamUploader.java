@@ -2,15 +2,19 @@ package io.epochsync.client;
 
 import io.epochsync.client.store.LocalWrite;
 import io.epochsync.client.store.StorageException;
+import io.epochsync.client.store.WriteState;
 import io.epochsync.client.wire.Problem;
 import io.epochsync.client.wire.RequestEncoder;
+import io.epochsync.client.wire.ResponseDecoder;
 import io.epochsync.protocol.MutationResult;
 import io.epochsync.protocol.PushCodec;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A write that gets {@code retry}, or whose request fails, stays queued. Its patient is deferred
  * until the other writes that were queued by then have been pushed. A patient whose write exceeds a
  * quota waits for all other writes, and a new one ends the retry delay.
+ *
+ * <p>A {@linkplain WriteState#REPLACING replacement} stops its patient's writes. Once no other
+ * write can be pushed, its withdrawal is sent as a request with only that write.
  */
 final class TeamUploader extends BatchLoop {
   private final WriteQueue writeQueue;
@@ -51,6 +58,9 @@ final class TeamUploader extends BatchLoop {
 
   private final Map<String, MutationResult.Reason> exceededQuotasByPatient = new HashMap<>();
   private boolean isWaitingForQuota;
+
+  /** The oldest replacement that the selection of {@link #batch} has found without an open call. */
+  private @Nullable LocalWrite nextReplacement;
 
   TeamUploader(
       SyncContext context, Observer observer, List<String> replicas, WriteQueue writeQueue) {
@@ -96,6 +106,8 @@ final class TeamUploader extends BatchLoop {
           RequestEncoder.PUSH_PATH,
           PushCodec.MEDIA_TYPE,
           PushCodec.encodePush(writeQueue.pushes.createPushedMutations(batch)));
+    } else if (nextReplacement != null) {
+      sendWithdrawal(nextReplacement);
     } else if (!deferredPatients.isEmpty()) {
       endDeferral();
     } else {
@@ -122,6 +134,12 @@ final class TeamUploader extends BatchLoop {
       // Decoding tells the cluster's answer to a probe from a captive portal's.
       PushCodec.decodeResults(body, "", 0);
       writeQueue.history.recordProbe();
+      return;
+    }
+    if (isWithdrawing()) {
+      ResponseDecoder.decodeStatuses(body, 1);
+      writeQueue.replacements.storeOutcome(batch.get(0).sequence(), WithdrawalOutcome.WITHDRAWN);
+      route.recordSuccess();
       return;
     }
     List<MutationResult> results =
@@ -159,6 +177,18 @@ final class TeamUploader extends BatchLoop {
   }
 
   @Override
+  void handleRefusal(String baseUrl, Problem problem) {
+    WithdrawalOutcome outcome = isWithdrawing() ? WithdrawalOutcome.findOutcome(problem) : null;
+    if (outcome == null) {
+      super.handleRefusal(baseUrl, problem);
+    } else if (writeQueue.replacements.storeOutcome(batch.get(0).sequence(), outcome)) {
+      route.recordSuccess();
+    } else {
+      retryLater(baseUrl, problem, false);
+    }
+  }
+
+  @Override
   void handleFailedWrite(LocalWrite write) {
     deferredLargeSequences.clear();
     deferPatient(write);
@@ -171,7 +201,21 @@ final class TeamUploader extends BatchLoop {
     trySaveResults();
   }
 
+  private boolean isWithdrawing() {
+    return !batch.isEmpty() && batch.get(0).getState() == WriteState.REPLACING;
+  }
+
+  private void sendWithdrawal(LocalWrite replacement) {
+    fillBatch(Collections.singleton(replacement.sequence()).iterator());
+    send(
+        RequestEncoder.getWithdrawalPath(replacement.mutation().patient()),
+        JSON_MEDIA_TYPE,
+        RequestEncoder.encodeWithdrawal(Objects.requireNonNull(replacement.replacedKey())));
+  }
+
   private void selectBatch() {
+    nextReplacement = null;
+    Set<String> stoppedPatients = new HashSet<>();
     List<Long> resolvedSequences = new ArrayList<>();
     fillBatch(
         patientsBySequence.headMap(deferralEndSequence, true).keySet().stream()
@@ -184,10 +228,23 @@ final class TeamUploader extends BatchLoop {
                   }
                   String patient = write.mutation().patient();
                   return sequence < deferredPatients.getOrDefault(patient, Long.MAX_VALUE)
-                      && !exceededQuotasByPatient.containsKey(patient);
+                      && !exceededQuotasByPatient.containsKey(patient)
+                      && !awaitsWithdrawal(write, stoppedPatients);
                 })
             .iterator());
     resolvedSequences.forEach(this::removeWrite);
+  }
+
+  /** Returns whether {@code write} is or follows a replacement. Pass it writes in queue order. */
+  private boolean awaitsWithdrawal(LocalWrite write, Set<String> stoppedPatients) {
+    String patient = write.mutation().patient();
+    if (write.getState() == WriteState.REPLACING
+        && stoppedPatients.add(patient)
+        && nextReplacement == null
+        && !writeQueue.replacements.hasOpenCall(write)) {
+      nextReplacement = write;
+    }
+    return stoppedPatients.contains(patient);
   }
 
   /** A large write can outlast every sync, so the writes of other patients are pushed first. */

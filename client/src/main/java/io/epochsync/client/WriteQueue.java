@@ -47,6 +47,7 @@ final class WriteQueue {
   final HistoryTracker history;
   final PushPreparer pushes;
   final UncheckedWrites uncheckedWrites;
+  final Replacements replacements;
 
   private final RetainedWrites retainedWrites;
   private final SyncContext context;
@@ -73,6 +74,7 @@ final class WriteQueue {
     history = new HistoryTracker(context, replayer);
     retainedWrites = new RetainedWrites(context, patientReader);
     uncheckedWrites = new UncheckedWrites(store);
+    replacements = new Replacements(context, this);
     lastSequence = store.getWrites().getLastSequence();
     store.getWrites().getRetainedWrites().forEach(tracker::recordResult);
     for (LocalWrite write : store.getWrites().listWrites()) {
@@ -93,13 +95,13 @@ final class WriteQueue {
     return !appliedGenerations.isEmpty();
   }
 
-  /** Throws what {@link #enqueue} would throw for an invalid {@code edit}. */
-  void validateEdit(Edit edit) {
-    mutationFactory.createMutation(edit, patientReader.getOverlay(edit.patient()));
-  }
-
   /** Stores {@code edit} durably. The result is already rejected if all its records are purged. */
   LocalWrite enqueue(Edit edit) {
+    return enqueue(edit, null);
+  }
+
+  /** As {@link #enqueue(Edit)}, but the write awaits the withdrawal of any {@code replacedKey}. */
+  LocalWrite enqueue(Edit edit, @Nullable String replacedKey) {
     Overlay overlay = patientReader.getOverlay(edit.patient());
     Mutation mutation = mutationFactory.createMutation(edit, overlay);
     LocalWrite lastWrite = store.getWrites().getLastWrite(edit.patient());
@@ -123,7 +125,8 @@ final class WriteQueue {
                 Collections.emptyList(),
                 inheritsObsoleteCreation,
                 new ReplayState(0, false, isBaseFinal, false),
-                PurgeCheck.NONE));
+                PurgeCheck.NONE,
+                replacedKey));
     store.runUpdate(
         () -> {
           store.getWrites().putWrite(write);
@@ -479,18 +482,19 @@ final class WriteQueue {
   /** Deletes a held or rejected write, and returns whether there was one with {@code key}. */
   boolean dismissWrite(String key) {
     for (LocalWrite write : store.getWrites().listWrites()) {
-      if (write.mutation().key().equals(key)
-          && !write.isQueued()
-          && !write.hasStatus(Status.APPLIED)) {
-        store.runUpdate(
-            () -> {
-              store.getWrites().deleteWrite(write);
-              store.getWrites().requestErasure();
-            });
+      if (write.mutation().key().equals(key) && write.isRefused()) {
+        store.runUpdate(() -> deleteRefusedWrite(write));
         return true;
       }
     }
     return false;
+  }
+
+  void deleteRefusedWrite(LocalWrite write) {
+    if (write.isRefused()) {
+      store.getWrites().deleteWrite(write);
+      store.getWrites().requestErasure();
+    }
   }
 
   /** Deletes everything in the store, with what this queue remembers of its writes. */
@@ -608,7 +612,7 @@ final class WriteQueue {
    * Replaces {@code stored} by what the device may keep of {@code updated}, and returns whether
    * that differs from it.
    */
-  private boolean replaceWrite(LocalWrite stored, LocalWrite updated) {
+  boolean replaceWrite(LocalWrite stored, LocalWrite updated) {
     LocalWrite unpurged = patientReader.excludePurgedData(updated);
     LocalWrite write = mustEraseOperations(unpurged) ? unpurged.withoutOperations() : unpurged;
     tracker.recordResult(write);

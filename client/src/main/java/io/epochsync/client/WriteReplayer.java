@@ -2,6 +2,7 @@ package io.epochsync.client;
 
 import io.epochsync.client.store.Identity;
 import io.epochsync.client.store.LocalWrite;
+import io.epochsync.client.store.WriteState;
 import io.epochsync.client.store.WriteTable;
 import io.epochsync.protocol.Dependency;
 import io.epochsync.protocol.Event;
@@ -103,7 +104,7 @@ final class WriteReplayer {
       BaseLowering lowering = new BaseLowering(tracker);
       for (LocalWrite write : table.listWritesWithRetained(patient)) {
         boolean isUnanswered =
-            write.isQueued()
+            write.getState() == WriteState.QUEUED
                 && MutationFactory.getKeyMillis(write.mutation().key()) <= sentKeyMillis;
         LocalWrite updated =
             lowering

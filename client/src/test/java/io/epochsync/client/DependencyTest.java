@@ -137,7 +137,14 @@ final class DependencyTest extends ScriptedClientTest {
             key, "p1", Operations.of(createPulseUpdate(sequence)), 3, "north", true, false);
     storage.putWrite(
         new LocalWrite(
-            sequence, mutation, result, List.of(), false, ReplayState.INITIAL, PurgeCheck.NONE));
+            sequence,
+            mutation,
+            result,
+            List.of(),
+            false,
+            ReplayState.INITIAL,
+            PurgeCheck.NONE,
+            null));
   }
 
   private void restartClient() {

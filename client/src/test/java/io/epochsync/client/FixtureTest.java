@@ -12,6 +12,7 @@ import io.epochsync.client.store.Identity;
 import io.epochsync.client.store.LocalWrite;
 import io.epochsync.client.store.MemoryStorage;
 import io.epochsync.client.store.Storage;
+import io.epochsync.client.store.WriteState;
 import io.epochsync.client.wire.PageReader;
 import io.epochsync.client.wire.Problem;
 import io.epochsync.client.wire.RequestEncoder;
@@ -31,6 +32,7 @@ import java.util.Base64;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -144,6 +146,7 @@ final class FixtureTest {
               client.reader.readPatient(argument.get("patient").asText()).version());
       case "dismiss" -> assertThat(client.queue.dismissWrite(findKey(argument.asText()))).isTrue();
       case "write" -> enqueueWrite(argument);
+      case "withdrawal" -> answerWithdrawal(argument);
       case "push" -> pushWrites(argument);
       case "history" -> client.queue.history.recordResponse(argument.asText());
       case "serverTime" ->
@@ -211,14 +214,30 @@ final class FixtureTest {
     if (step.has("form")) {
       edit = edit.withBaseVersion(formsByName.get(step.get("form").asText()));
     }
-    String key = client.queue.enqueue(edit).mutation().key();
+    String replacedKey = step.has("replaces") ? findKey(step.get("replaces").asText()) : null;
+    String key = client.queue.enqueue(edit, replacedKey).mutation().key();
     assertThat(MutationFactory.getKeyMillis(key)).isGreaterThan(lastKeyMillis);
     lastKeyMillis = MutationFactory.getKeyMillis(key);
     namesByKey.put(key, step.get("name").asText());
   }
 
+  private void answerWithdrawal(JsonNode step) {
+    String key = findKey(step.get("name").asText());
+    LocalWrite replacement =
+        client.listWrites().stream()
+            .filter(write -> write.mutation().key().equals(key))
+            .findFirst()
+            .orElseThrow();
+    client.queue.replacements.storeOutcome(
+        replacement.sequence(),
+        WithdrawalOutcome.valueOf(step.get("outcome").asText().toUpperCase(Locale.ROOT)));
+  }
+
   private void pushWrites(JsonNode step) throws IOException {
-    List<LocalWrite> batch = client.listWrites().stream().filter(LocalWrite::isQueued).toList();
+    List<LocalWrite> batch =
+        client.listWrites().stream()
+            .filter(write -> write.getState() == WriteState.QUEUED)
+            .toList();
     assertThat(client.queue.history.tryRecordSending(batch)).isTrue();
     byte[] body = PushCodec.encodePush(client.queue.pushes.createPushedMutations(batch));
     JsonNode push = JSON.readTree(PushJson.formatPush(body));
@@ -378,7 +397,7 @@ final class FixtureTest {
                 "records",
                 write.mutation().operations().decode().stream().map(Operation::record).toList());
     return write.isQueued()
-        ? description.put("status", "queued")
+        ? description.put("status", write.getState().name().toLowerCase(Locale.ROOT))
         : description
             .put("status", write.result().status().getWireName())
             .put("reason", write.result().reason().getWireName());

@@ -39,36 +39,6 @@ final class SyncClientTest extends ScriptedClientTest {
   }
 
   @Test
-  void replacementIsNotQueuedAfterWipe() {
-    CompletableFuture<String> replacement =
-        client.replaceWrite(
-            "held-key", Edit.of("p1", createPulseUpdate(70)), Duration.ofMinutes(1));
-    transport
-        .getOpen("/withdraw")
-        .respond(200, "{'results':[{'status':'rejected','reason':'discarded'}]}");
-
-    client.wipe(false);
-    scheduler.advance(0);
-
-    assertThat(replacement).isCompletedExceptionally();
-    assertThat(client.listWrites()).isEmpty();
-  }
-
-  @Test
-  void oversizedReplacementWithdrawsNothing() {
-    Edit edit =
-        Edit.of(
-            "p1",
-            Operation.update(
-                "chart",
-                Edit.createTextField("photo", "x".repeat(600_000)),
-                Edit.createTextField("scan", "x".repeat(600_000))));
-    assertThatThrownBy(() -> client.replaceWrite("held-key", edit, Duration.ofMinutes(1)))
-        .hasMessageContaining("expected at most");
-    assertThat(transport.listOpen("/withdraw")).isEmpty();
-  }
-
-  @Test
   void heldResultAfterRemovalIsCheckedInTheSameSync() {
     writePulse(72);
     CompletableFuture<Void> sync = startSync();
@@ -116,27 +86,6 @@ final class SyncClientTest extends ScriptedClientTest {
     assertThat(startSync()).isNotDone();
 
     assertThat(transport.listOpen(PULL)).hasSize(1);
-  }
-
-  @Test
-  void replacementSucceedsIfOnlyTheDismissalFails() {
-    String heldKey = writePulse(72);
-    startFollowing();
-    transport.getOpen(PUSH).respond(200, "{'results':[{'status':'held','reason':'conflict'}]}");
-    client.stopFollowing();
-    CompletableFuture<String> replacement =
-        client.replaceWrite(heldKey, Edit.of("p1", createPulseUpdate(70)), Duration.ofMinutes(1));
-    disk.failingMethodName = "deleteWrite";
-
-    transport
-        .getOpen("/withdraw")
-        .respond(200, "{'results':[{'status':'rejected','reason':'discarded'}]}");
-    scheduler.advance(0);
-
-    assertThat(client.listWrites())
-        .extracting(write -> write.mutation().key())
-        .containsExactly(heldKey, replacement.getNow(null));
-    assertThat(problems).hasSize(1);
   }
 
   @Test

@@ -75,7 +75,11 @@ public record MutationResult(
     @Tag(19)
     WRITE_PURGED(Status.REJECTED),
     @Tag(20)
-    UNCONFIRMED_REPLAY(Status.HELD);
+    UNCONFIRMED_REPLAY(Status.HELD),
+
+    /** Only a client library gives it, to an edit whose held write could not be withdrawn. */
+    @Tag(21)
+    WITHDRAWAL_REFUSED(Status.REJECTED);
 
     private final Status status;
 

@@ -28,6 +28,8 @@ import org.jspecify.annotations.Nullable;
  * @param purgedRecords the records whose operations a purge removed from {@code mutation}
  * @param isCreationObsolete whether {@code mutation} creates a patient that a page has already
  *     delivered or removed, so that this write no longer makes the patient visible
+ * @param replacedKey the held write that must be withdrawn before this one is pushed. It is null in
+ *     each state but {@link WriteState#REPLACING}.
  */
 public record LocalWrite(
     long sequence,
@@ -36,16 +38,34 @@ public record LocalWrite(
     List<String> purgedRecords,
     boolean isCreationObsolete,
     ReplayState replay,
-    PurgeCheck purgeCheck) {
+    PurgeCheck purgeCheck,
+    @Nullable String replacedKey) {
+
+  public WriteState getState() {
+    if (result == null) {
+      return replacedKey == null ? WriteState.QUEUED : WriteState.REPLACING;
+    }
+    if (result.status() == Status.APPLIED) {
+      return replay.retainedAtMillis() == 0 ? WriteState.APPLIED : WriteState.RETAINED;
+    }
+    return result.status() == Status.HELD ? WriteState.HELD : WriteState.REJECTED;
+  }
 
   /** Returns whether this write is applied, and is kept only for a replay after a restore. */
   public boolean isRetained() {
-    return replay.retainedAtMillis() != 0 && hasStatus(Status.APPLIED);
+    return getState() == WriteState.RETAINED;
   }
 
   public LocalWrite withReplay(ReplayState newReplay) {
     return new LocalWrite(
-        sequence, mutation, result, purgedRecords, isCreationObsolete, newReplay, purgeCheck);
+        sequence,
+        mutation,
+        result,
+        purgedRecords,
+        isCreationObsolete,
+        newReplay,
+        purgeCheck,
+        replacedKey);
   }
 
   public LocalWrite withResyncTeam(@Nullable String team) {
@@ -64,6 +84,7 @@ public record LocalWrite(
     return withMutation(mutation.withBaseVersion(baseVersion).withAfter(after));
   }
 
+  /** Returns whether this write has no result: it is queued, or will be after a withdrawal. */
   public boolean isQueued() {
     return result == null;
   }
@@ -82,6 +103,10 @@ public record LocalWrite(
 
   public boolean hasStatus(Status status) {
     return result != null && result.status() == status;
+  }
+
+  public boolean isRefused() {
+    return getState() == WriteState.HELD || getState() == WriteState.REJECTED;
   }
 
   public boolean isHeldOrDiscarded() {
@@ -116,15 +141,23 @@ public record LocalWrite(
     return records;
   }
 
+  /** Returns this write with {@code newResult}, or in the state {@code QUEUED} if that is null. */
   public LocalWrite withResult(@Nullable MutationResult newResult) {
     return new LocalWrite(
-        sequence, mutation, newResult, purgedRecords, isCreationObsolete, replay, purgeCheck);
+        sequence, mutation, newResult, purgedRecords, isCreationObsolete, replay, purgeCheck, null);
   }
 
   /** Returns this write unchanged if it does not create its patient. */
   public LocalWrite markCreationObsolete() {
     return new LocalWrite(
-        sequence, mutation, result, purgedRecords, mutation.createPatient(), replay, purgeCheck);
+        sequence,
+        mutation,
+        result,
+        purgedRecords,
+        mutation.createPatient(),
+        replay,
+        purgeCheck,
+        replacedKey);
   }
 
   /** Returns this write with the {@code createPatient} and {@code team} of {@code admission}. */
@@ -181,7 +214,8 @@ public record LocalWrite(
             Collections.unmodifiableList(allExcluded),
             isCreationObsolete,
             replay,
-            purgeCheck);
+            purgeCheck,
+            replacedKey);
     return remainder.isEmpty()
         ? write.purgeAllOperations()
         : write.mapDependencies(entry -> excludeRecords(entry, excluded));
@@ -220,12 +254,19 @@ public record LocalWrite(
 
   private LocalWrite withPurgeCheck(PurgeCheck check) {
     return new LocalWrite(
-        sequence, mutation, result, purgedRecords, isCreationObsolete, replay, check);
+        sequence, mutation, result, purgedRecords, isCreationObsolete, replay, check, replacedKey);
   }
 
   private LocalWrite withMutation(Mutation newMutation) {
     return new LocalWrite(
-        sequence, newMutation, result, purgedRecords, isCreationObsolete, replay, purgeCheck);
+        sequence,
+        newMutation,
+        result,
+        purgedRecords,
+        isCreationObsolete,
+        replay,
+        purgeCheck,
+        replacedKey);
   }
 
   private LocalWrite mapDependencies(UnaryOperator<Dependency> mapper) {

@@ -13,11 +13,11 @@ import java.util.Collections;
 import java.util.List;
 
 /**
- * The stored form of a {@link LocalWrite}. Release 0.1.0 wrote format 1, and 0.2.0 format 2.
- * Conflicts are reported to listeners only and not stored.
+ * The stored form of a {@link LocalWrite}. Release 0.1.0 wrote format 1, 0.2.0 format 2, and 0.3.0
+ * and 0.4.0 format 3. Conflicts are reported to listeners only and not stored.
  */
 final class LocalWriteCodec {
-  private static final int FORMAT_VERSION = 3;
+  private static final int FORMAT_VERSION = 4;
 
   private LocalWriteCodec() {}
 
@@ -59,6 +59,7 @@ final class LocalWriteCodec {
         .writeBoolean(write.replay().needsReview())
         .writeOptionalString(write.purgeCheck().resyncTeam())
         .writeVarint(write.purgeCheck().stateCount())
+        .writeOptionalString(write.replacedKey())
         .toByteArray();
   }
 
@@ -93,7 +94,8 @@ final class LocalWriteCodec {
           Collections.emptyList(),
           false,
           ReplayState.INITIAL,
-          PurgeCheck.NONE);
+          PurgeCheck.NONE,
+          null);
     }
     MutationResult result = reader.readBoolean() ? readResult(reader) : null;
     List<String> purgedRecords = reader.readStrings();
@@ -116,7 +118,8 @@ final class LocalWriteCodec {
                 reader.readBoolean()),
         format == 2
             ? PurgeCheck.NONE
-            : new PurgeCheck(reader.readOptionalString(), reader.readVarint()));
+            : new PurgeCheck(reader.readOptionalString(), reader.readVarint()),
+        format >= 4 ? reader.readOptionalString() : null);
   }
 
   private static void writeDependency(Dependency entry, ByteWriter writer) {

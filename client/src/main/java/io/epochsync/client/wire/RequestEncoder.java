@@ -43,6 +43,10 @@ public final class RequestEncoder {
     return "/v1/patients/" + encodeSegment(patient) + "/held";
   }
 
+  public static String getWithdrawalPath(String patient) {
+    return getHeldPath(patient) + "/withdraw";
+  }
+
   /** A key has no character that JSON escapes. */
   public static byte[] encodeWithdrawal(String key) {
     return toBytes("{\"keys\":[\"" + key + "\"]}");
