@@ -1,8 +1,9 @@
 import { AdminApi } from '#console/admin-api.js';
 import { formatError } from '#console/format.js';
 import { HeldPanel } from '#console/held-panel.js';
+import { Poller, renderPanel } from '#console/poller.js';
 import { mountPage, renderAlert, updatePage } from '#console/view.js';
-import { html } from 'lit-html';
+import { html, nothing } from 'lit-html';
 import { AssignmentPanel } from './assignment-panel.js';
 import type { DemoConfig } from './config.js';
 import { renderTablet } from './tablet-view.js';
@@ -32,9 +33,11 @@ async function startDemo(): Promise<void> {
     config.tablets.map((tablet) => Tablet.open(tablet, config.baseUrls, runPrefix + tablet.user)),
   );
   const api = new AdminApi(config.baseUrls, config.adminToken);
-  await api.refreshSession();
-  const panels = [new AssignmentPanel(api, config), new HeldPanel(api)];
-  panels.forEach(({ poller }) => poller.start(POLL_INTERVAL_MILLIS));
+  // The tablets work without a node, and the panels need the token's scopes.
+  const panels = new Poller(async () => {
+    await api.refreshSession();
+    return [new AssignmentPanel(api, config), new HeldPanel(api)];
+  });
   const consoleUrl = `${config.baseUrls[0]}/console/#token=${config.adminToken}`;
   mountPage(
     () =>
@@ -56,12 +59,18 @@ async function startDemo(): Promise<void> {
         <main>
           ${tablets.map(renderTablet)}
           <section id="administrator" aria-label="Administrator">
-            ${panels.map((panel) => panel.render())}
+            ${panels.value?.map((panel) => panel.render()) ?? renderPanel('Assignments', panels, () => nothing)}
           </section>
         </main>`,
   );
   // The panels' ages advance while no response arrives.
   setInterval(updatePage, POLL_INTERVAL_MILLIS);
+  await panels.refresh();
+  while (!panels.value) {
+    await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MILLIS));
+    await panels.refresh();
+  }
+  panels.value.forEach(({ poller }) => poller.start(POLL_INTERVAL_MILLIS));
 }
 
 try {

@@ -59,6 +59,8 @@ export function attachSyncLog(
   log: StoredValue<readonly LogEntry[]>,
   isBeingReplaced: (key: string) => boolean,
 ): void {
+  // The errors of an earlier page are outdated, and include the requests that its unloading has aborted.
+  log.setValue(log.getValue().filter(({ label }) => label !== 'Error'));
   const addEntry = addLogEntry.bind(undefined, log);
   client.addListener('notice', ({ team, notice }) => {
     const text = `${describeTarget(team, notice)} ${NOTICE_EXPLANATIONS[notice.reason]}`;

@@ -20,6 +20,7 @@ import {
   assertAccessible,
   assertIdempotencyHeaders,
   confirmDecision,
+  createSignal,
   getButton,
 } from './support/page.js';
 
@@ -31,6 +32,13 @@ before(async () => {
 
 after(closeConsole);
 
+async function confirmWithWarning(name, hasText) {
+  await getButton(dialog, name).click();
+  await dialog.locator('.alert.warning', { hasText }).waitFor();
+  assert.equal(await dialog.locator('.alert.success').count(), 0);
+  await getButton(dialog, 'Close').click();
+}
+
 it('warns of a mistyped user or device', async () => {
   for (const name of ['User', 'Device']) {
     await searchPanel(name, 'mistyped', 'Access');
@@ -38,16 +46,35 @@ it('warns of a mistyped user or device', async () => {
   }
 });
 
-it('says that a reviewer needs no team, and knows a suspended one', async () => {
+it('says that a reviewer needs no team, and that its suspension affects none', async () => {
   const panel = getPanel('User');
   await searchPanel('User', 'reviewer-1', 'Access');
   await panel.getByText('A reviewer or an administrator need not be one').waitFor();
 
   await getButton(panel, 'Suspend').click();
-  await confirmDecision(page, 'Yes, suspend', 'Suspended.');
+  await dialog.getByText('has never been a member').waitFor();
+  await confirmWithWarning('Yes, suspend', 'the user was in no team');
 
   await getButton(panel, 'Resume').waitFor();
-  assert.equal(await panel.getByText('typing error').count(), 0);
+  await panel.getByText('This suspension affects no team.').waitFor();
+});
+
+it('shows the progress of a revoke, and warns that its device is unknown', async () => {
+  const checked = createSignal();
+  await page.route('**/v1/admin/devices/mistyped', async (route) => {
+    await (route.request().method() === 'DELETE' && checked.promise);
+    await route.continue();
+  });
+  await searchPanel('Device', 'mistyped', 'Access');
+  await getButton(getPanel('Device'), 'Revoke for all users').click();
+  await dialog.getByText('No team lists this device.').waitFor();
+
+  const outcome = confirmWithWarning('Yes, revoke for all users', 'no team listed this device');
+  await dialog.getByRole('status').getByText('Waiting for the server').waitFor();
+  await assertAccessible(page);
+  checked.resolve();
+
+  await outcome;
 });
 
 it("shows a user's devices, and suspends and resumes the user", async () => {

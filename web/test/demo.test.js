@@ -124,6 +124,26 @@ it('still shows the reasons after a reload', async () => {
   await waitForLogEntry(north, /Removed p-101 .* access_revoked/);
 });
 
+it('logs no error of the requests that a reload has aborted', async () => {
+  for (let reloadCount = 0; reloadCount < 3; reloadCount++) {
+    await page.reload();
+    await getButton(administrator, 'Review').waitFor();
+  }
+
+  assert.deepEqual(await page.getByLabel('Sync log').getByText('NetworkError').allInnerTexts(), []);
+});
+
+it('shows the tablets after a start without a reachable node, and reconnects', async () => {
+  await page.route('**/v1/**', (route) => route.abort());
+  await page.reload();
+
+  await waitForPatients(north, ['p-102', 'p-103', 'p-104']);
+  await waitForLogEntry(north, 'NetworkError');
+  await administrator.getByText('No node is available').first().waitFor();
+  await page.unrouteAll();
+  await getButton(administrator, 'Review').waitFor();
+});
+
 it('delivers a released note to the new team', async () => {
   await getButton(administrator, 'Review').click();
   await confirmDecision(page, 'Release to the chart', 'Applied as');

@@ -1,7 +1,7 @@
 // The modal dialog in which every irreversible decision is made. It shows one immutable step at a
 // time, and a step's actions capture what that step shows. So nothing that a refresh does to the
 // page can change the target of a click.
-import { html, render } from 'lit-html';
+import { html, nothing, render } from 'lit-html';
 import { keyed } from 'lit-html/directives/keyed.js';
 import { saveFocus } from './focus.js';
 import { formatError } from './format.js';
@@ -164,6 +164,7 @@ function renderState(state) {
     ${renderAlert('warning', step.notice)}
     <div class="content" tabindex="0" aria-busy=${phase === 'running'}>${step.content}</div>
     ${renderAlert('error', errorText)}
+    ${phase === 'running' ? html`<p class="actions" role="status"><progress aria-hidden="true"></progress> Waiting for the server…</p>` : nothing}
     <footer class="actions">
       ${renderActionButton(step.closeLabel ?? (buttons?.length ? 'Cancel' : 'Close'), closeDialog, {
         isDisabled: phase === 'running',

@@ -10,6 +10,11 @@ import { renderActionButton, renderAlert, renderSearchForm } from './view.js';
  * @property {unknown} warning the content of its confirmation
  * @property {() => Promise<unknown>} sendRequest
  * @property {string} outcome
+ * @property {string} [unknownTargetText] warns in the confirmation that the ID may be mistyped
+ * @property {(response: Response) => string | undefined} [findOutcomeWarning] replaces `outcome` if
+ *   the change has affected less than that says
+ *
+ * @typedef {{changed: boolean, affectedTeams?: string[]}} Response
  */
 
 /**
@@ -87,20 +92,24 @@ export class LookupPanel {
    * @param {string} id
    * @param {Change} change
    */
-  #confirmChange(id, { label, warning, sendRequest, outcome }) {
+  #confirmChange(
+    id,
+    { label, warning, sendRequest, outcome, unknownTargetText, findOutcomeWarning },
+  ) {
     const title = `${label}: ${id}`;
     const run = async () => {
-      const { changed } = /** @type {{changed: boolean}} */ (
+      const response = /** @type {Response} */ (
         await sendRequest().finally(() => this.#result.refresh())
       );
-      const content = changed
-        ? renderAlert('success', outcome)
+      const outcomeWarning = findOutcomeWarning?.(response);
+      const content = response.changed
+        ? renderAlert(outcomeWarning ? 'warning' : 'success', outcomeWarning ?? outcome)
         : renderAlert('info', 'Nothing changed, because an earlier call had already done this.');
       return { title, content };
     };
     showStep({
       title,
-      content: warning,
+      content: [renderAlert('warning', unknownTargetText), warning],
       actions: [{ label: `Yes, ${label.toLowerCase()}`, className: 'danger', run }],
     });
   }

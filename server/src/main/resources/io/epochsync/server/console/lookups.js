@@ -16,6 +16,10 @@ import { createReferenceField, renderAlert, renderBadge, renderProperties } from
  *   isPurged: boolean}} HoldStatus
  */
 
+const UNKNOWN_USER_TEXT =
+  'This user has never been a member of a team. A reviewer or an administrator need not be one, and can still be suspended. Otherwise check for a typing error.';
+const UNKNOWN_DEVICE_TEXT = 'No team lists this device. Check for a typing error.';
+
 /** @param {AdminApi} api */
 export function createUserPanel(api) {
   return new LookupPanel(api, {
@@ -24,18 +28,31 @@ export function createUserPanel(api) {
     purpose: "See a user's teams and devices, or suspend the user.",
     getPath: (user) => joinPath('users', user),
     renderValue: renderUser,
-    findChange: (user, { isSuspended }) => ({
-      label: isSuspended ? 'Resume' : 'Suspend',
-      scope: 'admin:access',
-      warning: isSuspended
-        ? 'The user regains the suspended teams, and any that were granted meanwhile.'
-        : 'The user loses all teams, and no grant takes effect until you resume the user.',
-      sendRequest: () =>
-        api.sendChange(isSuspended ? 'DELETE' : 'PUT', joinPath('users', user, 'suspension')),
-      outcome: isSuspended
-        ? 'The suspension has ended.'
-        : "Suspended. Each of the user's tablets erases its patients when it next connects.",
-    }),
+    findChange: (id, user) => {
+      const path = joinPath('users', id, 'suspension');
+      return user.isSuspended
+        ? {
+            label: 'Resume',
+            scope: 'admin:access',
+            warning: 'The user regains the suspended teams, and any that were granted meanwhile.',
+            sendRequest: () => api.sendChange('DELETE', path),
+            outcome: 'The suspension has ended.',
+          }
+        : {
+            label: 'Suspend',
+            scope: 'admin:access',
+            warning:
+              'The user loses all teams, and no grant takes effect until you resume the user.',
+            unknownTargetText: hasMembership(user) ? '' : UNKNOWN_USER_TEXT,
+            sendRequest: () => api.sendChange('PUT', path),
+            outcome:
+              "Suspended. Each of the user's tablets erases its patients when it next connects.",
+            findOutcomeWarning: ({ affectedTeams }) =>
+              affectedTeams?.length
+                ? undefined
+                : 'This ID is suspended, but the user was in no team, so no tablet loses a patient. If you meant a member of a team, that user still has access: check the ID.',
+          };
+    },
   });
 }
 
@@ -47,15 +64,20 @@ export function createDevicePanel(api) {
     purpose: 'See who has used a tablet, or revoke a lost one.',
     getPath: (device) => joinPath('devices', device),
     renderValue: renderDevice,
-    findChange: (device, { isRevoked }) =>
+    findChange: (device, { isRevoked, devices }) =>
       isRevoked
         ? undefined
         : {
             label: 'Revoke for all users',
             scope: 'admin:access',
             warning: 'No user can sync with this device ID again. It cannot be undone.',
+            unknownTargetText: devices.length > 0 ? '' : UNKNOWN_DEVICE_TEXT,
             sendRequest: () => api.sendChange('DELETE', joinPath('devices', device)),
             outcome: 'Revoked. The tablet erases its patients when it next connects.',
+            findOutcomeWarning: () =>
+              devices.length > 0
+                ? undefined
+                : 'This ID is revoked, but no team listed this device. If you meant a tablet in use, it still has access: check the ID.',
           },
   });
 }
@@ -105,12 +127,18 @@ function createHoldPlacement(api, path) {
 }
 
 /** @param {User} user */
-function renderUser({ teams, formerTeams, isSuspended, suspendedTeams, revokedDevices, devices }) {
-  const isKnown = isSuspended || [...teams, ...formerTeams].length > 0;
-  const unknownText =
-    'This user has never been a member of a team. A reviewer or an administrator need not be one, and can still be suspended. Otherwise check for a typing error.';
+function hasMembership({ teams, formerTeams, suspendedTeams }) {
+  return [...teams, ...formerTeams, ...suspendedTeams].length > 0;
+}
+
+/** @param {User} user */
+function renderUser(user) {
+  const { teams, formerTeams, isSuspended, suspendedTeams, revokedDevices, devices } = user;
+  const unknownText = isSuspended
+    ? 'This suspension affects no team. It refuses the ID only as a reviewer, an administrator or a future member.'
+    : UNKNOWN_USER_TEXT;
   return [
-    renderAlert('warning', isKnown ? '' : unknownText),
+    renderAlert('warning', hasMembership(user) ? '' : unknownText),
     renderProperties({
       Status: isSuspended ? renderBadge('error', 'suspended') : 'not suspended',
       Teams: teams.join(', ') || 'none',
@@ -126,7 +154,7 @@ function renderUser({ teams, formerTeams, isSuspended, suspendedTeams, revokedDe
 function renderDevice({ isRevoked, devices }) {
   const isKnown = isRevoked || devices.length > 0;
   return [
-    renderAlert('warning', isKnown ? '' : 'No team lists this device. Check for a typing error.'),
+    renderAlert('warning', isKnown ? '' : UNKNOWN_DEVICE_TEXT),
     renderProperties({
       Status: isRevoked ? renderBadge('error', 'revoked') : 'not revoked for all users',
     }),
