@@ -49,6 +49,11 @@ public record ConsensusConfig(
     requireAtLeast("entryCacheBytes", entryCacheBytes, MIN_ENTRY_CACHE_BYTES);
   }
 
+  /** Returns the duration from which a sync of the log counts as slow. */
+  public long getSlowSyncMillis() {
+    return electionTimeoutMillis / 2;
+  }
+
   public ConsensusConfig withResourceLimits(long snapshotBytesPerSecond, long entryCacheBytes) {
     return new ConsensusConfig(
         heartbeatMillis,

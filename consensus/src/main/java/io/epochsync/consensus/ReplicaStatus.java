@@ -47,6 +47,7 @@ public record ReplicaStatus(
    * @param lagEntries the number of committed entries that the member has not acknowledged
    * @param silenceMillis the time since the member's last response
    * @param isCaughtUp whether the member responds and is close enough to be promoted or to lead
+   * @param hasSlowDisk whether its log syncs so much slower that, as leader, it would hand over
    * @param withheldBytes the size of the entries that the member lacks while its disk is full, or 0
    *     if it needs a snapshot
    */
@@ -55,5 +56,6 @@ public record ReplicaStatus(
       long lagEntries,
       long silenceMillis,
       boolean isCaughtUp,
+      boolean hasSlowDisk,
       long withheldBytes) {}
 }

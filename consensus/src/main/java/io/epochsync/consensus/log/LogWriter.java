@@ -73,6 +73,12 @@ final class LogWriter {
   private long nextWriteMillis = Long.MIN_VALUE;
   private long syncCount;
   private long syncMillis;
+  private volatile long lastSyncLatencyMillis;
+  private volatile long lastSyncEndMillis;
+
+  /** The total duration of the latest writes, as far back as each of them was slow. */
+  private volatile long slowWriteMillis;
+
   private volatile long writeStartMillis;
   private volatile long diskFullMillis;
   private volatile long withheldEntriesMillis = Long.MIN_VALUE;
@@ -176,12 +182,24 @@ final class LogWriter {
     return isWriteBlocked;
   }
 
-  /**
-   * Returns whether one write has run, or the disk has been full, since before {@code limitMillis}.
-   */
-  boolean isStalledSince(long limitMillis) {
-    return (isWriting && writeStartMillis < limitMillis)
-        || (isDiskFull() && diskFullMillis < limitMillis);
+  boolean isDiskFullSince(long limitMillis) {
+    return isDiskFull() && diskFullMillis < limitMillis;
+  }
+
+  /** Returns the time spent in consecutive slow writes, or 0 unless the running write is slow. */
+  long getSlowWriteMillis(long nowMillis) {
+    long ageMillis = getWriteAgeMillis(nowMillis);
+    return ageMillis >= config.getSlowSyncMillis() ? slowWriteMillis + ageMillis : 0;
+  }
+
+  /** Returns the duration of the running write, or of a recent last one if that is longer. */
+  long getSyncLatencyMillis(long nowMillis) {
+    boolean isRecent = nowMillis - lastSyncEndMillis < 10 * config.electionTimeoutMillis();
+    return Math.max(getWriteAgeMillis(nowMillis), isRecent ? lastSyncLatencyMillis : 0);
+  }
+
+  private long getWriteAgeMillis(long nowMillis) {
+    return isWriting ? nowMillis - writeStartMillis : 0;
   }
 
   /**
@@ -384,7 +402,7 @@ final class LogWriter {
       batch = unsyncedBatches.remove();
       syncedLocation = batch.location() + batch.buffer().writerIndex();
       syncCount++;
-      syncMillis += caller.loop.getMonotonicMillis() - startMillis;
+      recordSync(startMillis, caller.loop.getMonotonicMillis());
       if (batch.buffer().capacity() <= 2 * BATCH_BYTES && spareBuffers.size() < 2) {
         spareBuffers.push(batch.buffer());
       }
@@ -392,6 +410,15 @@ final class LogWriter {
       scheduleWrite(caller);
     }
     batch.notifyShards(caller, (shardLog, logs) -> shardLog.onSynced(syncedLocation, logs));
+  }
+
+  private synchronized void recordSync(long startMillis, long endMillis) {
+    long latencyMillis = endMillis - startMillis;
+    syncMillis += latencyMillis;
+    lastSyncLatencyMillis = latencyMillis;
+    lastSyncEndMillis = endMillis;
+    slowWriteMillis =
+        latencyMillis >= config.getSlowSyncMillis() ? slowWriteMillis + latencyMillis : 0;
   }
 
   private synchronized void checkFreeSpace(WriteAheadLog caller) {

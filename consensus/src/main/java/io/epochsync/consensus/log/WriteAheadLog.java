@@ -137,9 +137,20 @@ public final class WriteAheadLog {
     return writer.isWriteBlocked();
   }
 
-  /** Returns whether one write has lasted, or the disk has been full, for two election timeouts. */
-  public boolean isStalled() {
-    return writer.isStalledSince(loop.getMonotonicMillis() - 2 * config.electionTimeoutMillis());
+  /** Returns whether the disk has been full for two election timeouts. */
+  public boolean isDiskPersistentlyFull() {
+    return writer.isDiskFullSince(loop.getMonotonicMillis() - 2 * config.electionTimeoutMillis());
+  }
+
+  /** Returns whether every write of the last two election timeouts has been slow. */
+  public boolean isSlow() {
+    return writer.getSlowWriteMillis(loop.getMonotonicMillis())
+        >= 2 * config.electionTimeoutMillis();
+  }
+
+  /** Returns how long a sync currently takes, or 0 if none has run recently. */
+  public long getSyncLatencyMillis() {
+    return writer.getSyncLatencyMillis(loop.getMonotonicMillis());
   }
 
   /** Returns whether one write has lasted for ten election timeouts, although there is space. */

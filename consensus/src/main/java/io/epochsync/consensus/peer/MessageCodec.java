@@ -148,6 +148,7 @@ final class MessageCodec {
               .writeLong(response.sequence())
               .writeLong(response.lastIndex())
               .writeLong(response.appliedIndex())
+              .writeLong(response.syncLatencyMillis())
               .writeBoolean(response.isDiskFull())
               .writeBoolean(response.isDiskExhausted())
               .writeBoolean(response.isStoreHung());
@@ -191,6 +192,7 @@ final class MessageCodec {
           new RaftMessage.Heartbeat(LogPosition.read(input), input.readLong(), input.readBoolean());
       case HEARTBEAT_RESPONSE ->
           new RaftMessage.HeartbeatResponse(
+              input.readLong(),
               input.readLong(),
               input.readLong(),
               input.readLong(),

@@ -34,11 +34,13 @@ public sealed interface RaftMessage {
    * Sent without waiting for a sync, so it says nothing about durability.
    *
    * @param appliedIndex includes the entries that the follower has postponed, which are few
+   * @param syncLatencyMillis how long the follower's log currently takes to sync
    */
   record HeartbeatResponse(
       long sequence,
       long lastIndex,
       long appliedIndex,
+      long syncLatencyMillis,
       boolean isDiskFull,
       boolean isDiskExhausted,
       boolean isStoreHung)

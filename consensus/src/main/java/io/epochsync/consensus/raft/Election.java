@@ -12,18 +12,26 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
-/** Decides when a replica campaigns and whom it may support, and counts its votes. */
+/**
+ * Decides when a replica campaigns and whom it may support, and counts its votes.
+ *
+ * <p>An election completes however long a sync takes. A replica whose vote is not yet durable
+ * grants no pre-vote and runs no timeout, and a candidate keeps its votes until a new pre-vote has
+ * a majority.
+ */
 final class Election {
-  private static final int MAX_TIMEOUT_FACTOR = 4;
+  private static final int INITIAL_TIMEOUT_FACTOR = 4;
 
   private final HostContext context;
   private final ConsensusConfig config;
   private final GroupLog log;
   private final RaftCore core;
   private final RestartGuard guard;
-  private final Set<Member> grantors = new HashSet<>();
+  private final Set<Member> voteGrantors = new HashSet<>();
+  private final Set<Member> preVoteGrantors = new HashSet<>();
   private boolean isPreVoting;
-  private int candidacyCount;
+  private boolean hasUnsyncedVote;
+  private long voteLocation;
   private long campaignMillis;
   private long leaderExpiryMillis;
 
@@ -35,7 +43,7 @@ final class Election {
     this.guard = guard;
     boolean isPreferred = log.getConfiguration().voters().indexOf(log.getMember()) == 0;
     // A new cluster starts all groups at once, which can delay the preferred leaders.
-    int timeoutFactor = log.getCurrentTerm() == 0 ? MAX_TIMEOUT_FACTOR : 1;
+    int timeoutFactor = log.getCurrentTerm() == 0 ? INITIAL_TIMEOUT_FACTOR : 1;
     scheduleCampaign(
         isPreferred ? 0 : timeoutFactor * config.electionTimeoutMillis() + drawJitterMillis());
   }
@@ -52,12 +60,12 @@ final class Election {
 
   /** Returns whether this replica is a candidate with the votes of a majority. */
   boolean isWon() {
-    return core.isCandidate() && hasQuorum();
+    return core.isCandidate() && hasQuorum(voteGrantors);
   }
 
   void onLeaderContact() {
     isPreVoting = false;
-    candidacyCount = 0;
+    hasUnsyncedVote = false;
     leaderExpiryMillis =
         context.getActiveMillis() + config.electionTimeoutMillis() - config.heartbeatMillis();
     scheduleCampaign(config.electionTimeoutMillis() + computeStaggerMillis(log.getMember()));
@@ -73,7 +81,7 @@ final class Election {
   void startPreVote() {
     core.startPreVote();
     isPreVoting = true;
-    grantors.clear();
+    preVoteGrantors.clear();
     scheduleCampaign(config.heartbeatMillis() + drawJitterMillis());
     sendMessages();
     startCandidacyIfSupported();
@@ -89,7 +97,7 @@ final class Election {
 
   /** Handles a request of the current term. */
   void onVoteRequest(Member candidate, VoteRequest request) {
-    if (!guard.supportsCandidate(request.last())) {
+    if (!guard.supportsCandidate(request.last()) || (request.isPreVote() && hasUnsyncedVote)) {
       rejectVote(candidate, request);
       return;
     }
@@ -98,6 +106,9 @@ final class Election {
     for (RaftCore.Outbound message : sendMessages()) {
       if (message.body() instanceof VoteResponse response && response.isGranted()) {
         yieldTo(candidate, request);
+        if (!request.isPreVote()) {
+          recordVote();
+        }
       }
     }
   }
@@ -109,14 +120,24 @@ final class Election {
   /** Handles a response of the current term. */
   void onVoteResponse(Member voter, VoteResponse response) {
     if (response.isGranted() && (response.isPreVote() ? isPreVoting : core.isCandidate())) {
-      grantors.add(voter);
+      (response.isPreVote() ? preVoteGrantors : voteGrantors).add(voter);
       startCandidacyIfSupported();
     }
   }
 
   /** Discards the vote of a replica that has restarted and may have forgotten it. */
   void discardVote(Member voter) {
-    grantors.remove(voter);
+    voteGrantors.remove(voter);
+    preVoteGrantors.remove(voter);
+  }
+
+  /** Starts the timeout of an election when this replica's vote has become durable. */
+  void onSynced() {
+    if (hasUnsyncedVote && context.wal().isSynced(voteLocation)) {
+      hasUnsyncedVote = false;
+      scheduleCampaign(
+          config.electionTimeoutMillis() / (core.isCandidate() ? 2 : 1) + drawJitterMillis());
+    }
   }
 
   void onTermAdopted() {
@@ -133,30 +154,34 @@ final class Election {
             && computeStaggerMillis(log.getMember()) < computeStaggerMillis(candidate);
     if (!hasPriority) {
       isPreVoting = false;
-      long delayMillis =
-          request.isPreVote() ? config.heartbeatMillis() : config.electionTimeoutMillis();
       campaignMillis =
-          Math.max(campaignMillis, context.getActiveMillis() + delayMillis + drawJitterMillis());
+          Math.max(
+              campaignMillis,
+              context.getActiveMillis() + config.heartbeatMillis() + drawJitterMillis());
     }
   }
 
   private void startCandidacyIfSupported() {
-    if (isPreVoting && hasQuorum()) {
+    if (isPreVoting && hasQuorum(preVoteGrantors)) {
       core.becomeCandidate();
       onCandidacyStarted();
     }
   }
 
-  /** The timeout grows with each failed candidacy, so that slow disks can finish an election. */
   private void onCandidacyStarted() {
     onTermAdopted();
-    grantors.clear();
-    candidacyCount = Math.min(candidacyCount + 1, MAX_TIMEOUT_FACTOR);
-    scheduleCampaign(candidacyCount * config.electionTimeoutMillis() / 2 + drawJitterMillis());
+    voteGrantors.clear();
     sendMessages();
+    recordVote();
   }
 
-  private boolean hasQuorum() {
+  private void recordVote() {
+    hasUnsyncedVote = true;
+    voteLocation = log.getWriteLocation();
+    onSynced();
+  }
+
+  private boolean hasQuorum(Set<Member> grantors) {
     return VoteQuorum.isReached(log.getConfiguration(), log.getMember(), grantors);
   }
 

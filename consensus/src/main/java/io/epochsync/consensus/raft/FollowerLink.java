@@ -27,6 +27,9 @@ final class FollowerLink {
   private static final int MAX_REQUEST_ENTRIES = 1_024;
   private static final int WINDOW_BYTES = 2 << 20;
 
+  /** A transfer of the leadership costs several syncs, so smaller differences do not count. */
+  private static final int MIN_SYNC_LATENCY_RATIO = 4;
+
   private final HostContext context;
   private final Replica replica;
   private final GroupLog log;
@@ -37,7 +40,9 @@ final class FollowerLink {
   private long nextIndex;
   private long matchIndex;
   private long matchIndexAtHeartbeat;
-  private long commitIndexAtHeartbeat;
+  private long sampledCommitIndex;
+  private long nextSampleMillis = Long.MIN_VALUE;
+  private long syncLatencyMillis;
   private long requiredAppliedIndex;
   private long sentCommitIndex;
   private long confirmedSequence;
@@ -66,7 +71,7 @@ final class FollowerLink {
     this.member = member;
     this.responseMillis = context.getActiveMillis();
     this.requiredAppliedIndex = log.getCommitIndex();
-    this.hasApplyBacklog = !log.getConfiguration().voters().contains(member);
+    this.hasApplyBacklog = !isVoter();
     searchFrom(nextIndex);
   }
 
@@ -100,7 +105,8 @@ final class FollowerLink {
 
   /**
    * Returns whether the member has stored and applied what was committed a heartbeat interval ago.
-   * A new leader serves nothing until it has applied its log.
+   * A new leader serves nothing until it has applied its log. A learner gets two of its syncs more,
+   * because it could otherwise never be promoted on a slow disk.
    */
   boolean isCaughtUp() {
     return isResponsive()
@@ -114,12 +120,21 @@ final class FollowerLink {
     return isStoreHung;
   }
 
+  long getSyncLatencyMillis() {
+    return syncLatencyMillis;
+  }
+
+  boolean hasFasterDisk() {
+    return isMuchSlower(context.wal().getSyncLatencyMillis(), syncLatencyMillis);
+  }
+
   ReplicaStatus.Progress getProgress() {
     return new ReplicaStatus.Progress(
         matchIndex,
         Math.max(0, log.getCommitIndex() - matchIndex),
         getSilenceMillis(),
         isCaughtUp(),
+        isMuchSlower(syncLatencyMillis, context.wal().getSyncLatencyMillis()),
         withheldBytes);
   }
 
@@ -190,10 +205,14 @@ final class FollowerLink {
         isDiskFull && nextIndex > log.getBaseIndex()
             ? log.sumBytes(nextIndex, log.getLastIndex())
             : 0;
-    isKeepingUp = commitIndexAtHeartbeat > 0 && matchIndex >= commitIndexAtHeartbeat;
     matchIndexAtHeartbeat = matchIndex;
-    requiredAppliedIndex = Math.max(requiredAppliedIndex, commitIndexAtHeartbeat);
-    commitIndexAtHeartbeat = log.getCommitIndex();
+    if (context.getActiveMillis() >= nextSampleMillis) {
+      isKeepingUp = sampledCommitIndex > 0 && matchIndex >= sampledCommitIndex;
+      requiredAppliedIndex = Math.max(requiredAppliedIndex, sampledCommitIndex);
+      sampledCommitIndex = log.getCommitIndex();
+      long lagMillis = context.config().heartbeatMillis() / 2 + 2 * syncLatencyMillis;
+      nextSampleMillis = isVoter() ? Long.MIN_VALUE : context.getActiveMillis() + lagMillis;
+    }
   }
 
   void onAccepted(long index) {
@@ -218,6 +237,7 @@ final class FollowerLink {
   void onHeartbeatResponse(RaftMessage.HeartbeatResponse response) {
     responseMillis = context.getActiveMillis();
     confirmedSequence = Math.max(confirmedSequence, response.sequence());
+    syncLatencyMillis = response.syncLatencyMillis();
     isDiskFull = response.isDiskFull();
     isDiskExhausted = response.isDiskExhausted();
     isStoreHung = response.isStoreHung();
@@ -247,6 +267,15 @@ final class FollowerLink {
   void close() {
     isClosed = true;
     cancelTransfer();
+  }
+
+  private boolean isVoter() {
+    return log.getConfiguration().voters().contains(member);
+  }
+
+  private boolean isMuchSlower(long latencyMillis, long otherLatencyMillis) {
+    return latencyMillis >= context.config().getSlowSyncMillis()
+        && latencyMillis >= MIN_SYNC_LATENCY_RATIO * otherLatencyMillis;
   }
 
   private void cancelTransfer() {

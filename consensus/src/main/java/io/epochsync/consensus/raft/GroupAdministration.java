@@ -9,11 +9,15 @@ import io.epochsync.consensus.log.GroupLog;
 import io.epochsync.consensus.runtime.Failures;
 import io.microraft.MembershipChangeMode;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The membership changes and leadership transfers of one replica. Owned by the event loop. */
 final class GroupAdministration {
+  /** The last entries, the candidate's vote and another vote can each wait for two syncs. */
+  private static final int TRANSFER_SYNC_COUNT = 6;
+
   private final HostContext context;
   private final Replica replica;
   private final GroupLog log;
@@ -69,12 +73,13 @@ final class GroupAdministration {
         .orElseGet(() -> refuse("has no voter on node " + node + " that has caught up"));
   }
 
-  /** Moves the leadership to any voter that can take it, because this node cannot write. */
-  void transferToAnyVoter(Leadership leadership) {
+  /** Moves the leadership to any voter that can take it and that {@code isEligible} accepts. */
+  void transferToAnyVoter(Leadership leadership, Predicate<FollowerLink> isEligible) {
     if (transfer == null) {
       // Only a heartbeat response shows that the voter's own disks work and have space.
       findSuccessors(leadership)
           .filter(link -> link.getConfirmedSequence() > 0 && !link.isStoreHung())
+          .filter(isEligible)
           .findFirst()
           .ifPresent(link -> startTransfer(leadership, link));
     }
@@ -112,11 +117,14 @@ final class GroupAdministration {
 
   private CompletableFuture<Void> startTransfer(Leadership leadership, FollowerLink link) {
     CompletableFuture<Void> future = new CompletableFuture<>();
+    long syncLatencyMillis =
+        Math.max(
+            link.getSyncLatencyMillis(),
+            replica.isStalled() ? 0 : context.wal().getSyncLatencyMillis());
+    long timeoutMillis =
+        context.config().electionTimeoutMillis() + TRANSFER_SYNC_COUNT * syncLatencyMillis;
     transfer =
-        new Transfer(
-            link.getMember().node(),
-            context.getActiveMillis() + context.config().electionTimeoutMillis(),
-            future);
+        new Transfer(link.getMember().node(), context.getActiveMillis() + timeoutMillis, future);
     leadership.setSuccessor(link);
     return future;
   }

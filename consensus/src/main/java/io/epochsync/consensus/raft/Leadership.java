@@ -61,7 +61,7 @@ final class Leadership {
   /** Returns whether only unapplied entries of earlier terms keep this leader from serving. */
   boolean isReplaying() {
     return replica.getAppliedIndex() < firstIndex
-        && log.getCommitIndex() >= firstIndex
+        && Math.min(log.getCommitIndex(), log.getSyncedIndex()) >= firstIndex
         && context.getActiveMillis() - startMillis >= 2 * context.config().heartbeatMillis();
   }
 

@@ -104,6 +104,7 @@ final class Participant {
   }
 
   void onSynced() {
+    election.onSynced();
     if (leadership != null && core.isLeader()) {
       leadership.onSynced();
     }
@@ -250,6 +251,7 @@ final class Participant {
                 sequence,
                 log.getLastIndex(),
                 replica.getReadyIndex(),
+                context.wal().getSyncLatencyMillis(),
                 context.wal().isDiskFull(),
                 context.wal().isDiskExhausted(),
                 replica.isStoreHung()));

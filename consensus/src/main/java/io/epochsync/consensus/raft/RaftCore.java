@@ -143,8 +143,11 @@ final class RaftCore {
     node.handle(model.createElectionMessage(sender, term, body));
   }
 
+  /** A candidate stays one, because its votes may still wait for their voters' disks. */
   void startPreVote() {
-    node.toFollower(state.term());
+    if (!isCandidate()) {
+      node.toFollower(state.term());
+    }
     node.preCandidate();
   }
 

@@ -278,7 +278,11 @@ final class Replica implements RaftReplica, EntryApplier.Listener {
 
   /** Returns whether a disk may keep this replica from ever applying its proposals. */
   boolean isStalled() {
-    return isStoreHung || context.wal().isStalled();
+    return isStorageUnusable() || context.wal().isSlow();
+  }
+
+  private boolean isStorageUnusable() {
+    return isStoreHung || context.wal().isDiskPersistentlyFull();
   }
 
   boolean isInstallingSnapshot() {
@@ -373,8 +377,10 @@ final class Replica implements RaftReplica, EntryApplier.Listener {
       log.saveCommitIndex();
       evictEntries();
       Leadership leadership = getLeadership();
-      if (leadership != null && (isStalled() || leadership.isReplaying())) {
-        administration.transferToAnyVoter(leadership);
+      if (leadership != null && (isStorageUnusable() || leadership.isReplaying())) {
+        administration.transferToAnyVoter(leadership, _ -> true);
+      } else if (leadership != null && context.wal().isSlow()) {
+        administration.transferToAnyVoter(leadership, FollowerLink::hasFasterDisk);
       }
     }
     if (participant != null) {

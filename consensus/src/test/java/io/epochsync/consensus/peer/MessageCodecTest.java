@@ -59,6 +59,7 @@ final class MessageCodecTest {
                 values.createLong(),
                 values.createLong(),
                 values.createLong(),
+                values.createLong(),
                 values.createBoolean(),
                 values.createBoolean(),
                 values.createBoolean()),

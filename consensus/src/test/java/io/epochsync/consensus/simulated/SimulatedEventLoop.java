@@ -185,6 +185,11 @@ public final class SimulatedEventLoop implements EventLoop {
     jobQueues.get(priority).durationMicros = durationMicros;
   }
 
+  /** Makes each write of the log take {@code delayMillis} longer, as a slow disk does. */
+  public void setSyncDelayMillis(long delayMillis) {
+    jobQueues.get(Priority.LOG_WRITE).delayMicros = 1_000 * delayMillis;
+  }
+
   /** Delays each bulk task by up to {@code delayMicros}. Bulk tasks keep their own order. */
   public void setBulkDelayMicros(long delayMicros) {
     bulkDelayMicros = delayMicros;
@@ -282,6 +287,7 @@ public final class SimulatedEventLoop implements EventLoop {
     private final boolean isSingleThread;
     private final Queue<Runnable> dueSteps = new ArrayDeque<>();
     private long durationMicros = 1000;
+    private long delayMicros;
     private long lastEndMicros;
     private boolean isSuspended;
 
@@ -292,7 +298,7 @@ public final class SimulatedEventLoop implements EventLoop {
     void submitJob(EventLoop caller, Supplier<Runnable> job) {
       long nowMicros = scheduler.getTimeMicros();
       long waitMicros = isSingleThread ? Math.max(0, lastEndMicros - nowMicros) : 0;
-      long runDelayMicros = waitMicros + drawStepMicros();
+      long runDelayMicros = waitMicros + delayMicros + drawStepMicros();
       long endDelayMicros = runDelayMicros + drawStepMicros();
       lastEndMicros = nowMicros + endDelayMicros;
       Runnable[] continuation = new Runnable[1];
@@ -309,9 +315,9 @@ public final class SimulatedEventLoop implements EventLoop {
       return 1 + timingRandom.nextLong(1 + factor * durationMicros / 2);
     }
 
-    private void scheduleStep(long delayMicros, Runnable step) {
+    private void scheduleStep(long stepDelayMicros, Runnable step) {
       scheduler.scheduleMicros(
-          delayMicros,
+          stepDelayMicros,
           () -> {
             dueSteps.add(step);
             runDueSteps();
