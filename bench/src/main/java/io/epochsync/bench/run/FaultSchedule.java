@@ -51,9 +51,10 @@ final class FaultSchedule {
       return;
     }
     int node = fault.nodeIndex() % cluster.getUrls().size();
-    String description = fault.action().name().toLowerCase(Locale.ROOT) + " of node " + node;
+    String kind = fault.action() + (fault.resource() == null ? "" : " " + fault.resource());
+    String description = kind.toLowerCase(Locale.ROOT) + " of node " + node;
     progress.printLine("fault starts: " + description);
-    TargetCluster.ActiveFault active = cluster.startFault(fault.action(), node);
+    TargetCluster.ActiveFault active = cluster.startFault(fault, node);
     awaitLoadEnd(startMicros + RunClock.toMicros(fault.durationSeconds()));
     active.endFault();
     progress.printLine("fault ended: " + description);

@@ -74,7 +74,7 @@ public final class RemoteCluster implements TargetCluster, AutoCloseable {
   }
 
   @Override
-  public ActiveFault startFault(Workload.FaultAction action, int node) {
+  public ActiveFault startFault(Workload.Fault fault, int node) {
     throw new IllegalArgumentException("faults need a cluster that the benchmark starts");
   }
 

@@ -39,6 +39,5 @@ public interface TargetCluster {
   /** Moves the servers and this process to separate cores, if so configured. Loading is over. */
   void pinProcesses() throws IOException, InterruptedException;
 
-  ActiveFault startFault(Workload.FaultAction action, int node)
-      throws IOException, InterruptedException;
+  ActiveFault startFault(Workload.Fault fault, int node) throws IOException, InterruptedException;
 }

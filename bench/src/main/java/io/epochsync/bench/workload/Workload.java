@@ -183,15 +183,43 @@ public record Workload(
     CRASH,
     RESTART,
     PAUSE,
-    ISOLATE
+    ISOLATE,
+    SLOW
   }
 
-  /** One entry of {@code faults}. */
-  public record Fault(double atSeconds, FaultAction action, int nodeIndex, double durationSeconds) {
+  /** What a {@code slow} fault delays. */
+  public enum Resource {
+    CPU,
+    DISK,
+    NETWORK
+  }
+
+  /** One entry of {@code faults}. Only a {@code slow} one has a resource and a delay. */
+  public record Fault(
+      double atSeconds,
+      FaultAction action,
+      int nodeIndex,
+      double durationSeconds,
+      @Nullable Resource resource,
+      int delayMs) {
+    /** A node with a slow CPU is stopped for {@code delayMs} of each such period. */
+    public static final int CPU_PERIOD_MILLIS = 100;
+
     public Fault {
       requirePresent("faults.action", action);
       requireRange("faults.node_index", nodeIndex, 0, MAX_COUNT);
       requireRange("faults.duration_seconds", durationSeconds, 0, MAX_COUNT);
+      if (action == FaultAction.SLOW) {
+        requirePresent("faults.resource", resource);
+        requireRange(
+            "faults.delay_ms",
+            delayMs,
+            1,
+            resource == Resource.CPU ? CPU_PERIOD_MILLIS - 1 : 60_000);
+      } else if (resource != null || delayMs != 0) {
+        throw new IllegalArgumentException(
+            "faults.resource or faults.delay_ms is set, but faults.action is not slow");
+      }
     }
   }
 

@@ -53,6 +53,10 @@ class WorkloadLoaderTest {
       {name: a, backlog: [{hours: 10, writes_per_second: 1}]}    | backlog must cover
       {name: a, live_tablet_count: 380000}                       | live_tablet_count
       {name: a, faults: [{action: explode}]}                     | faults.action
+      {name: a, faults: [{action: slow, delay_ms: 5}]}           | faults.resource is required
+      {name: a, faults: [{action: slow, resource: disk}]}        | faults.delay_ms is 0
+      {name: a, faults: [{action: slow, resource: cpu, delay_ms: 100}]} | faults.delay_ms is 100
+      {name: a, faults: [{action: pause, delay_ms: 5}]}          | faults.action is not slow
       {name: a, faults: [{action: crash, node: 1}]}              | unknown key node
       {name: a, write_mix: [{operation: update, weight: 1}]}     | write_mix.content is required
       {name: a, access_events: [{action: purge, undo_after_seconds: 1}]} | a purge has no undo

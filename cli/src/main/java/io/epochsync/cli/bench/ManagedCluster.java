@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -33,6 +34,7 @@ final class ManagedCluster implements TargetCluster, AutoCloseable {
   private final CoreAssignment cores;
   private final LocalCluster cluster;
   private final @Nullable PeerProxy proxy;
+  private final @Nullable SyncDelays syncDelays;
   private final Set<Process> stoppedProcesses = ConcurrentHashMap.newKeySet();
 
   /** The command line options of the cluster. */
@@ -114,11 +116,16 @@ final class ManagedCluster implements TargetCluster, AutoCloseable {
   }
 
   private ManagedCluster(
-      Options options, CoreAssignment cores, LocalCluster cluster, @Nullable PeerProxy proxy) {
+      Options options,
+      CoreAssignment cores,
+      LocalCluster cluster,
+      @Nullable PeerProxy proxy,
+      @Nullable SyncDelays syncDelays) {
     this.options = options;
     this.cores = cores;
     this.cluster = cluster;
     this.proxy = proxy;
+    this.syncDelays = syncDelays;
   }
 
   static ManagedCluster start(Options options, Workload workload, PrintWriter progressOutput)
@@ -139,17 +146,30 @@ final class ManagedCluster implements TargetCluster, AutoCloseable {
         options.basePort != null
             ? options.basePort
             : LocalClusterOptions.findFreeBasePort(options.nodeCount);
+    SyncDelays syncDelays =
+        workload.faults().stream().anyMatch(fault -> fault.resource() == Workload.Resource.DISK)
+            ? new SyncDelays(directory, options.nodeCount)
+            : null;
     LocalClusterOptions clusterOptions =
         LocalClusterOptions.of(directory, options.nodeCount, options.partitionCount, basePort)
             .withTls(options.usesTls)
-            .withCommandPrefix(cores::getCommandPrefix)
+            .withCommandPrefix(
+                node ->
+                    Stream.concat(
+                            cores.getCommandPrefix(node).stream(),
+                            Stream.ofNullable(syncDelays)
+                                .flatMap(delays -> delays.getCommandPrefix(node).stream()))
+                        .toList())
             .withJvmOptions(createJvmOptions(options));
     if (options.replicaCount != null) {
       clusterOptions = clusterOptions.withReplicaCount(options.replicaCount);
     }
     PeerProxy proxy = null;
     if (workload.faults().stream()
-        .anyMatch(fault -> fault.action() == Workload.FaultAction.ISOLATE)) {
+        .anyMatch(
+            fault ->
+                fault.action() == Workload.FaultAction.ISOLATE
+                    || fault.resource() == Workload.Resource.NETWORK)) {
       proxy = new PeerProxy(clusterOptions);
     }
     IntFunction<Map<String, ?>> proxyOverrides =
@@ -168,7 +188,8 @@ final class ManagedCluster implements TargetCluster, AutoCloseable {
         options.dataDirectory == null
             ? LocalCluster.startTemporary(clusterOptions)
             : LocalCluster.start(clusterOptions),
-        proxy);
+        proxy,
+        syncDelays);
   }
 
   SharedSecret getSecret() {
@@ -229,13 +250,13 @@ final class ManagedCluster implements TargetCluster, AutoCloseable {
   }
 
   @Override
-  public ActiveFault startFault(Workload.FaultAction action, int node)
+  public ActiveFault startFault(Workload.Fault fault, int node)
       throws IOException, InterruptedException {
     Process process = cluster.getProcess(node);
-    return switch (action) {
+    return switch (fault.action()) {
       case CRASH, RESTART -> {
         boolean wasRunning = stoppedProcesses.add(process);
-        if (action == Workload.FaultAction.CRASH) {
+        if (fault.action() == Workload.FaultAction.CRASH) {
           cluster.killNode(node);
         } else {
           cluster.stopNode(node);
@@ -247,6 +268,24 @@ final class ManagedCluster implements TargetCluster, AutoCloseable {
         yield () -> Processes.sendSignal(process, "CONT");
       }
       case ISOLATE -> requireNonNull(proxy).isolateNode(node);
+      case SLOW -> slowNode(node, requireNonNull(fault.resource()), fault.delayMs());
+    };
+  }
+
+  private ActiveFault slowNode(int node, Workload.Resource resource, int delayMillis)
+      throws IOException {
+    return switch (resource) {
+      case CPU -> {
+        Process throttle =
+            Processes.throttleProcess(
+                cluster.getProcess(node), delayMillis, Workload.Fault.CPU_PERIOD_MILLIS);
+        yield () -> {
+          throttle.destroy();
+          throttle.waitFor();
+        };
+      }
+      case DISK -> requireNonNull(syncDelays).delaySyncs(node, delayMillis);
+      case NETWORK -> requireNonNull(proxy).delayTraffic(node, delayMillis);
     };
   }
 

@@ -63,30 +63,54 @@ final class Processes {
   }
 
   /**
-   * Returns whether the process holds the TCP connection from {@code localPort} to {@code
-   * remotePort}.
+   * Stops {@code process} for {@code stoppedMillis} of every {@code periodMillis}, until it exits
+   * or the returned process is destroyed. The pauses of this JVM do not affect the timing.
    */
-  static boolean ownsConnection(long pid, int localPort, int remotePort) throws IOException {
-    Set<String> linkTargets = new HashSet<>();
+  static Process throttleProcess(Process process, int stoppedMillis, int periodMillis)
+      throws IOException {
+    return new ProcessBuilder(
+            "sh",
+            "-c",
+            """
+            trap 'kill -s CONT "$0"; exit' INT TERM
+            while kill -s STOP "$0"; do sleep "$1"; kill -s CONT "$0"; sleep "$2"; done
+            """,
+            Long.toString(process.pid()),
+            Double.toString(stoppedMillis / 1e3),
+            Double.toString((periodMillis - stoppedMillis) / 1e3))
+        .redirectErrorStream(true)
+        .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+        .start();
+  }
+
+  /** Returns the names of the TCP sockets from {@code localPort} to {@code remotePort}. */
+  static Set<String> findSockets(int localPort, int remotePort) throws IOException {
+    String localSuffix = ":%04X".formatted(localPort);
+    String remoteSuffix = ":%04X".formatted(remotePort);
+    Set<String> sockets = new HashSet<>();
     for (Path table :
         Stream.of("tcp", "tcp6")
             .map(name -> Path.of("/proc/net", name))
             .filter(Files::exists)
             .toList()) {
-      String localSuffix = ":%04X".formatted(localPort);
-      Files.readAllLines(table).stream()
-          .filter(line -> line.contains(localSuffix))
-          .map(line -> line.strip().split(" +"))
-          .filter(
-              columns ->
-                  columns[1].endsWith(localSuffix)
-                      && columns[2].endsWith(":%04X".formatted(remotePort)))
-          .forEach(columns -> linkTargets.add("socket:[" + columns[9] + "]"));
+      try (Stream<String> lines = Files.lines(table)) {
+        lines
+            .filter(line -> line.contains(localSuffix))
+            .map(line -> line.strip().split(" +"))
+            .filter(
+                columns -> columns[1].endsWith(localSuffix) && columns[2].endsWith(remoteSuffix))
+            .forEach(columns -> sockets.add("socket:[" + columns[9] + "]"));
+      }
     }
+    return sockets;
+  }
+
+  /** Returns whether the process holds one of {@code sockets}; see {@link #findSockets}. */
+  static boolean ownsAnySocket(long pid, Set<String> sockets) throws IOException {
     try (DirectoryStream<Path> descriptors =
         Files.newDirectoryStream(Path.of("/proc/" + pid + "/fd"))) {
       for (Path descriptor : descriptors) {
-        if (linkTargets.contains(readLinkTarget(descriptor))) {
+        if (sockets.contains(readLinkTarget(descriptor))) {
           return true;
         }
       }

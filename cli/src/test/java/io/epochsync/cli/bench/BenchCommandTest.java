@@ -17,10 +17,14 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Runs small workloads against real server processes. */
 class BenchCommandTest {
@@ -85,6 +89,33 @@ class BenchCommandTest {
           {at_seconds: 6, action: crash, node_index: 2, duration_seconds: 0}, {at_seconds: 11, action: restart, node_index: 2, duration_seconds: 0}]""");
     assertCompleteRun(report);
     assertThat(report.at("/retriesByCause/no_response").asLong()).isPositive();
+  }
+
+  /** All nodes are slow, because a fast majority would hide the delay. */
+  @ParameterizedTest
+  @CsvSource({"cpu, 80, 60", "disk, 200, 200", "network, 50, 200"})
+  void slowFaultDelaysWrites(String resource, int delayMillis, int minLatencyMillis) {
+    String faults =
+        IntStream.range(0, 3)
+            .mapToObj(
+                node ->
+                    "{at_seconds: -0.5, action: slow, resource: %s, delay_ms: %d, node_index: %d, duration_seconds: 4}"
+                        .formatted(resource, delayMillis, node))
+            .collect(Collectors.joining(",", "faults=[", "]"));
+
+    JsonNode report =
+        runWorkload(
+            "report.json",
+            "--partitions=4",
+            "--server-memory-gib=1",
+            "--set",
+            "duration_seconds=3",
+            "--set",
+            faults);
+
+    assertCompleteRun(report);
+    assertThat(report.at("/stormLatencyMillis/live_write/p99").asDouble())
+        .isGreaterThan(minLatencyMillis);
   }
 
   @Test
