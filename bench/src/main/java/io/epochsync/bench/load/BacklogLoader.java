@@ -40,7 +40,6 @@ public final class BacklogLoader {
   private final ConnectionPool pool;
   private final GeneratorMesh mesh;
   private final @Nullable CursorFile cursorFile;
-  private final boolean isRestored;
   private final Administrator administrator;
   private final Queue<Tablet> tablets = new ConcurrentLinkedQueue<>();
   private @Nullable Instant horizonTime;
@@ -56,13 +55,12 @@ public final class BacklogLoader {
     this.pool = pool;
     this.mesh = mesh;
     this.cursorFile = cursorFile;
-    isRestored = cursorFile != null && cursorFile.isRestored();
     administrator = new Administrator(context, pool);
   }
 
   /**
    * Loads the backlog, releases the expired history, and returns the measured load, not yet
-   * started. With a restored {@code cursorFile}, the backlog is only planned.
+   * started. With a restored {@code cursorFile}, nothing is sent.
    */
   public static MeasuredLoad loadBacklog(
       LoadContext context,
@@ -85,8 +83,8 @@ public final class BacklogLoader {
       @Nullable CursorFile cursorFile) {
     try (ConnectionPool pool = context.createSharedPool(connector, CONNECTION_COUNT)) {
       BacklogLoader loader = new BacklogLoader(context, pool, mesh, cursorFile);
-      if (loader.isRestored) {
-        loader.restoreSlices();
+      if (cursorFile != null && cursorFile.isRestored()) {
+        cursorFile.getTablets().forEach(loader::addTablet);
       } else {
         loader.loadSlices();
       }
@@ -95,12 +93,6 @@ public final class BacklogLoader {
       }
       mesh.awaitBarrier();
       return List.copyOf(loader.tablets);
-    }
-  }
-
-  private void restoreSlices() {
-    for (int slice = 0; slice <= context.plan.getTimeline().sliceCount(); slice++) {
-      context.plan.planNextSlice().tablets().forEach(this::addTablet);
     }
   }
 
@@ -148,6 +140,9 @@ public final class BacklogLoader {
       context.clock.sleepMicros(CLOCK_MARGIN_MICROS);
       horizonTime = Instant.ofEpochMilli(System.currentTimeMillis());
       context.clock.sleepMicros(CLOCK_MARGIN_MICROS);
+    }
+    if (cursorFile != null) {
+      cursorFile.addTablets(slice.tablets());
     }
     Tasks.runAll(slice.tablets(), CONNECTION_COUNT, this::addTablet);
     mesh.awaitBarrier();

@@ -1,7 +1,13 @@
 package io.epochsync.bench.load;
 
+import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.databind.MapperFeature;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.json.JsonMapper;
 import io.epochsync.bench.plan.Names;
 import io.epochsync.bench.plan.Plan;
+import io.epochsync.bench.plan.PlannedBacklog;
+import io.epochsync.bench.plan.TabletPlan;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,34 +17,45 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The cursors that one process's tablets took during the backlog. With a copy of the servers' data
- * directories from that time, they let a storm be repeated without loading again. Thread-safe.
+ * One process's planned backlog, and the cursors that its tablets took during it. With a copy of
+ * the servers' data directories from that time, they let a storm be repeated without planning or
+ * loading again. Thread-safe.
  */
 public final class CursorFile {
+  private static final ObjectMapper MAPPER =
+      JsonMapper.builder().disable(MapperFeature.AUTO_DETECT_IS_GETTERS).build();
+
+  /** These components of a workload do not affect the loaded data. */
+  private static final String MEASURED_COMPONENTS =
+      "warmupSeconds=[^,]*, durationSeconds=[^,]*, timeoutSeconds=[^,]*";
+
   private final Path path;
-  private final String header;
+  private final Plan plan;
+  private final String identity;
   private final boolean isRestored;
   private final Map<String, String> cursors = new ConcurrentHashMap<>();
+  private final List<TabletPlan> tablets = Collections.synchronizedList(new ArrayList<>());
 
-  /** Reads {@code path} if it exists. */
+  private record Content(
+      @Nullable String identity, Map<String, String> cursors, PlannedBacklog backlog) {}
+
+  /** If {@code path} exists, reads it and advances {@code plan} to the end of the backlog. */
   public CursorFile(Path path, Plan plan) throws IOException {
     this.path = path;
-    header = plan.getShard() + " " + plan.getWorkload().toString().hashCode();
+    this.plan = plan;
+    identity =
+        plan.getShard()
+            + " "
+            + plan.getWorkload().toString().replaceFirst(MEASURED_COMPONENTS, "").hashCode();
     isRestored = Files.exists(path);
     if (isRestored) {
-      List<String> lines = Files.readAllLines(path);
-      if (lines.size() % 2 == 0 || !lines.getFirst().equals(header)) {
-        throw new IOException(
-            path
-                + " does not have the cursors of this workload, generator count and index: its first line must be '"
-                + header
-                + "'");
-      }
-      for (int index = 1; index < lines.size(); index += 2) {
-        cursors.put(lines.get(index), lines.get(index + 1));
-      }
+      Content content = readContent();
+      cursors.putAll(content.cursors);
+      tablets.addAll(content.backlog.tablets());
+      plan.restoreBacklog(content.backlog);
     } else {
       // An unwritable path fails now instead of after loading.
       Files.delete(Files.createFile(path));
@@ -51,9 +68,15 @@ public final class CursorFile {
   }
 
   public void writeCursors() throws IOException {
-    List<String> lines = new ArrayList<>(List.of(header));
-    cursors.forEach((key, cursor) -> Collections.addAll(lines, key, cursor));
-    Files.write(path, lines);
+    MAPPER.writeValue(path.toFile(), new Content(identity, cursors, plan.captureBacklog(tablets)));
+  }
+
+  List<TabletPlan> getTablets() {
+    return tablets;
+  }
+
+  void addTablets(List<TabletPlan> plans) {
+    tablets.addAll(plans);
   }
 
   /** Returns the restored cursor, or else obtains it from {@code source} and retains it. */
@@ -67,5 +90,20 @@ public final class CursorFile {
       throw new IllegalArgumentException(path + " has no cursor for " + key);
     }
     return cursor;
+  }
+
+  private Content readContent() throws IOException {
+    Content content;
+    try {
+      content = MAPPER.readValue(path.toFile(), Content.class);
+    } catch (JacksonException error) {
+      throw new IOException(
+          path + " is not a complete cursor file of this release; load the cluster again", error);
+    }
+    if (!identity.equals(content.identity)) {
+      throw new IOException(
+          path + " does not have the cursors of this workload, generator count and index");
+    }
+    return content;
   }
 }

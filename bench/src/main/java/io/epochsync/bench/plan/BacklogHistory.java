@@ -1,7 +1,9 @@
 package io.epochsync.bench.plan;
 
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +42,23 @@ public final class BacklogHistory {
 
   public int getAuthor(int patient, int version) {
     return batchAuthors.get(getBatches(patient).get(version - 1));
+  }
+
+  PlannedBacklog captureBacklog(PlannedBacklog.Patients patients, List<TabletPlan> tablets) {
+    Map<Integer, int[]> history = new HashMap<>();
+    for (int patient = 0; patient < batchesByPatient.length; patient++) {
+      if (batchesByPatient[patient] != null) {
+        history.put(patient, getBatches(patient).toArray());
+      }
+    }
+    return new PlannedBacklog(patients, batchAuthors.toArray(), history, tablets);
+  }
+
+  void restoreBacklog(PlannedBacklog backlog) {
+    Arrays.stream(backlog.batchAuthors()).forEach(batchAuthors::add);
+    backlog
+        .historyByPatient()
+        .forEach((patient, batches) -> Arrays.stream(batches).forEach(getBatches(patient)::add));
   }
 
   /** Records the author of the next batch, in order of slice and then team. */

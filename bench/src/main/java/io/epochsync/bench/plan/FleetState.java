@@ -2,6 +2,8 @@ package io.epochsync.bench.plan;
 
 import io.epochsync.bench.workload.Workload;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -73,6 +75,31 @@ final class FleetState {
           operation.team(),
           operation.action() == Workload.AccessAction.GRANT_MEMBERSHIP);
     }
+  }
+
+  PlannedBacklog.Patients capturePatients() {
+    Map<Integer, int[]> deletedVisits = new HashMap<>();
+    for (int patient = 0; patient < visits.length; patient++) {
+      int[] deleted = visits[patient].streamDeleted().toArray();
+      if (deleted.length > 0) {
+        deletedVisits.put(patient, deleted);
+      }
+    }
+    return new PlannedBacklog.Patients(
+        backlogVersions,
+        Arrays.stream(visits).mapToInt(Visits::getHighestNumber).toArray(),
+        deletedVisits,
+        visitedPatients);
+  }
+
+  void restorePatients(PlannedBacklog.Patients patients) {
+    Arrays.setAll(backlogVersions, patient -> patients.versions()[patient]);
+    Arrays.setAll(visits, patient -> new Visits(patients.highestVisits()[patient]));
+    patients
+        .deletedVisitsByPatient()
+        .forEach(
+            (patient, deleted) -> Arrays.stream(deleted).forEach(visits[patient]::deleteVisit));
+    Arrays.setAll(visitedPatients, slot -> patients.visitedPatients()[slot]);
   }
 
   int[] getPatientTeams(int patient) {

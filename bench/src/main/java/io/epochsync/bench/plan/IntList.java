@@ -73,6 +73,10 @@ public final class IntList {
     removeAt(index);
   }
 
+  int[] toArray() {
+    return Arrays.copyOf(values, size);
+  }
+
   static IntList copyOf(IntStream values) {
     IntList list = new IntList();
     values.forEachOrdered(list::add);

@@ -118,11 +118,7 @@ public final class Plan {
   public Slice planNextSlice() {
     int slice = nextSlice++;
     List<TabletPlan> tablets = tabletPlanner.planTablets(slice);
-    int firstOperation = nextOperation;
-    while (nextOperation < operations.size() && operations.get(nextOperation).slice() == slice) {
-      nextOperation++;
-    }
-    List<AccessOperation> sliceOperations = operations.subList(firstOperation, nextOperation);
+    List<AccessOperation> sliceOperations = takeOperations(slice);
     List<List<PlannedWrite>> batches =
         slice < timeline.sliceCount() ? planBatches(slice, sliceOperations) : List.of();
     sliceOperations.forEach(state::applyOperation);
@@ -131,6 +127,20 @@ public final class Plan {
         tablets,
         batches,
         sliceOperations.stream().filter(operation -> shard.ownsKey(operation.target())).toList());
+  }
+
+  /** Call it after the last slice. {@code tablets} are those of all slices. */
+  public PlannedBacklog captureBacklog(List<TabletPlan> tablets) {
+    return history.captureBacklog(state.capturePatients(), tablets);
+  }
+
+  /** Replaces all calls of {@link #planNextSlice}. */
+  public void restoreBacklog(PlannedBacklog backlog) {
+    while (nextSlice <= timeline.sliceCount()) {
+      takeOperations(nextSlice++).forEach(state::applyOperation);
+    }
+    state.restorePatients(backlog.patients());
+    history.restoreBacklog(backlog);
   }
 
   /** Returns this shard's next live write before {@code endSeconds}, or null if there is none. */
@@ -155,6 +165,14 @@ public final class Plan {
       }
     }
     return null;
+  }
+
+  private List<AccessOperation> takeOperations(int slice) {
+    int firstOperation = nextOperation;
+    while (nextOperation < operations.size() && operations.get(nextOperation).slice() == slice) {
+      nextOperation++;
+    }
+    return operations.subList(firstOperation, nextOperation);
   }
 
   private List<List<PlannedWrite>> planBatches(int slice, List<AccessOperation> sliceOperations) {

@@ -2,6 +2,7 @@ package io.epochsync.bench.plan;
 
 import java.util.BitSet;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The visit records of one patient, which are numbered from 1. Not thread-safe. */
@@ -14,6 +15,14 @@ public final class Visits {
 
   public Visits(int count) {
     highestNumber = count;
+  }
+
+  int getHighestNumber() {
+    return highestNumber;
+  }
+
+  IntStream streamDeleted() {
+    return deleted == null ? IntStream.empty() : deleted.stream();
   }
 
   int createVisit() {

@@ -39,6 +39,25 @@ class PlanTest {
   }
 
   @Test
+  void restoredBacklogContinuesWithTheSameLiveWrites() {
+    Workload workload = WorkloadLoader.parse(WORKLOAD, Map.of("writes_per_visit", "5"));
+    Plan planned = new Plan(workload, new Shard(1, 2));
+    for (int slice = 0; slice <= planned.getTimeline().sliceCount(); slice++) {
+      planned.planNextSlice();
+    }
+    Plan restored = new Plan(workload, new Shard(1, 2));
+    restored.restoreBacklog(planned.captureBacklog(List.of()));
+
+    assertThat(listLiveWrites(restored))
+        .hasSizeGreaterThan(1_000)
+        .isEqualTo(listLiveWrites(planned));
+  }
+
+  private static List<Plan.LiveWrite> listLiveWrites(Plan plan) {
+    return Stream.generate(() -> plan.planNextLiveWrite(60)).takeWhile(Objects::nonNull).toList();
+  }
+
+  @Test
   void plansEveryBacklogWriteOfEveryShippedWorkload() throws IOException {
     try (Stream<Path> listing = Files.list(Path.of("../workloads"))) {
       assertThat(listing)

@@ -178,7 +178,8 @@ class BenchCommandTest {
           cursorFile,
           "--set",
           "seed=1");
-      JsonNode report = runWorkload("report.json", urls, secretFile, cursorFile);
+      JsonNode report =
+          runWorkload("report.json", urls, secretFile, cursorFile, "--set", "timeout_seconds=601");
       assertThat(report.get("backlogWrites").asLong()).isZero();
       assertThat(report.at("/catchUpSeconds/all/count").asLong()).isEqualTo(80);
       assertThat(report.get("deliveredChanges").asLong()).isGreaterThan(6 * 3600);
