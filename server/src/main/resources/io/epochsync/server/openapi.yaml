@@ -750,7 +750,6 @@ paths:
           description: Success
           content:
             application/json: {schema: {$ref: "#/components/schemas/ExportPage"}}
-            application/vnd.epochsync.export.v1: {}
             application/vnd.epochsync.export.v2: {}
         default: {$ref: "#/components/responses/Problem"}
   /v1/admin/export/patients/{patient}:
@@ -765,7 +764,6 @@ paths:
           description: Success
           content:
             application/json: {schema: {$ref: "#/components/schemas/ExportPage"}}
-            application/vnd.epochsync.export.v1: {}
             application/vnd.epochsync.export.v2: {}
         default: {$ref: "#/components/responses/Problem"}
   /v1/admin/export/backups:

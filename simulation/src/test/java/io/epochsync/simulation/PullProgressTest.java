@@ -34,7 +34,7 @@ final class PullProgressTest {
   private final Random random = new Random(1);
 
   @ParameterizedTest
-  @EnumSource
+  @EnumSource(names = {"JSON", "BINARY"})
   void slowReadersThatExceedThePageMemoryAllGetTheirPages(PageEncoding encoding) {
     List<DirectReader> readers = createTeams();
     List<DirectReader.Pull> pulls = new ArrayList<>();

@@ -26,8 +26,8 @@ public interface SyncService {
     JSON,
     /** The response is a stream of pages. */
     BINARY,
-    /** As {@link #BINARY} with states instead of changes, for clients that cannot decode blocks. */
-    BINARY_STATES
+    /** As {@link #BINARY}, in a former version, which gets removals and then a refusal. */
+    OUTDATED
   }
 
   /** A write, and the records of which the tablet stores its text. */

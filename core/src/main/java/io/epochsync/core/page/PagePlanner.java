@@ -108,18 +108,17 @@ public final class PagePlanner {
     return createPlan(!isComplete, offset - changeStartOffset);
   }
 
-  /** Plans a page without changes. A scan of the changed patients replaces them. */
-  public PagePlan planPageOfStates(StartPosition start) {
-    boolean isComplete = planStates(start);
-    long headOffset = team.getFeed().getHeadOffset();
-    if (isComplete && offset < headOffset) {
-      String detail = "the client library cannot decode changes; upgrade it to 0.3.0 or later";
-      startScan(new Event.Resync(ResyncReason.TOMBSTONE_HORIZON_PASSED, null, detail), offset);
-      offset = headOffset;
-      isComplete = planScan();
+  /**
+   * As {@link #planWithoutData}, but the resync of the team has its first states. At a resync
+   * without a state, a client library before 0.4.0 erases the writes that it keeps for a replay.
+   */
+  public PagePlan planForOutdatedClient(StartPosition start) {
+    if (findTeamResync(start) == null) {
+      return planWithoutData(start);
     }
+    boolean isComplete = planStates(start);
     firstChangeOffset = offset;
-    return createPlan(!isComplete, 0);
+    return createPlan(!isComplete || offset < team.getFeed().getHeadOffset(), 0);
   }
 
   /** Plans every stage before the changes, and returns whether they all fit in the page. */
@@ -150,12 +149,7 @@ public final class PagePlanner {
    * its removals, or else the resync of the team that replaces them.
    */
   public PagePlan planWithoutData(StartPosition start) {
-    Event.Resync resync =
-        switch (start) {
-          case StartPosition.At at -> findTeamResync(at.cursor());
-          case StartPosition.Invalid invalid -> createInvalidCursorResync(invalid);
-          case StartPosition.Head _, StartPosition.Beginning _ -> null;
-        };
+    Event.Resync resync = findTeamResync(start);
     if (resync != null) {
       startTeamResync(resync);
     } else if (start instanceof StartPosition.At at) {
@@ -164,6 +158,14 @@ public final class PagePlanner {
     }
     firstChangeOffset = offset;
     return createPlan(true, 0);
+  }
+
+  private Event.@Nullable Resync findTeamResync(StartPosition start) {
+    return switch (start) {
+      case StartPosition.At at -> findTeamResync(at.cursor());
+      case StartPosition.Invalid invalid -> createInvalidCursorResync(invalid);
+      case StartPosition.Head _, StartPosition.Beginning _ -> null;
+    };
   }
 
   private Event.Resync createInvalidCursorResync(StartPosition.Invalid position) {

@@ -123,25 +123,6 @@ public record JournalEntry(
         basis);
   }
 
-  /** Returns this entry without {@link HeldWrite#offsetMillis}, which release 0.3.0 cannot read. */
-  public JournalEntry withoutHeldOffset() {
-    return held == null
-        ? this
-        : new JournalEntry(
-            kind,
-            key,
-            version,
-            authorHash,
-            conflicts,
-            operations,
-            new HeldWrite(
-                held.key(), held.author(), held.reason(), held.heldAtMillis(), held.byteCount()),
-            timeMillis,
-            baseVersion,
-            user,
-            basis);
-  }
-
   JournalEntry withOperations(Operations replacement) {
     return new JournalEntry(
         kind,

@@ -29,9 +29,6 @@ public record ExportPage(
   /** The media type of a page in {@link #CODEC}. Only the release of the server can read it. */
   public static final String MEDIA_TYPE = "application/vnd.epochsync.export.v2";
 
-  /** What release 0.3.0 accepts, and {@link #toOutdatedPage} produces. */
-  public static final String OUTDATED_MEDIA_TYPE = "application/vnd.epochsync.export.v1";
-
   public static final RecordCodec<ExportPage> CODEC = RecordCodec.of(ExportPage.class);
 
   ExportPage(
@@ -54,22 +51,6 @@ public record ExportPage(
         isSnapshot,
         heartbeatMillis,
         replicas);
-  }
-
-  /** Returns this page in the format of {@link #OUTDATED_MEDIA_TYPE}. */
-  public ExportPage toOutdatedPage() {
-    return new ExportPage(
-            OutdatedRecords.convertRecords(records), cursor, isSnapshot, heartbeatMillis, replicas)
-        .removeTeamSettings();
-  }
-
-  /** Skips the phase that 0.3.0 lacks. A restore then takes the settings from the audit trail. */
-  private ExportPage removeTeamSettings() {
-    ExportCursor next = cursor == null ? null : ExportCursor.decode(cursor);
-    return next == null || next.phase() != ExportCursor.Phase.TEAM_SETTINGS
-        ? this
-        : new ExportPage(
-            records, next.advanceSnapshot(null).encode(), isSnapshot, heartbeatMillis, replicas);
   }
 
   /** Returns the patients whose values the page can have. */

@@ -5,7 +5,8 @@ import io.epochsync.cluster.api.GatedResponse;
 import io.epochsync.cluster.api.ResponseChannel;
 import io.epochsync.core.recovery.ExportCursor;
 import io.epochsync.core.recovery.ExportPage;
-import io.epochsync.protocol.ByteWriter;
+import io.epochsync.protocol.ApiException;
+import io.epochsync.protocol.ErrorCode;
 import io.epochsync.protocol.Limits;
 import io.epochsync.server.auth.Permission;
 import io.epochsync.server.http.Request;
@@ -22,6 +23,7 @@ import java.util.function.Supplier;
 final class ExportRoutes {
 
   private static final int MAX_WAIT_SECONDS = 60;
+  private static final String BINARY_MEDIA_TYPE_PREFIX = "application/vnd.epochsync.export.";
 
   private final Supplier<ExportService> service;
 
@@ -77,12 +79,12 @@ final class ExportRoutes {
     if (request.acceptHeader().contains(ExportPage.MEDIA_TYPE)) {
       return ExportService.BINARY_ENCODER;
     }
-    if (request.acceptHeader().contains(ExportPage.OUTDATED_MEDIA_TYPE)) {
-      return (page, _) ->
-          new GatedResponse.Document(
-              ExportPage.OUTDATED_MEDIA_TYPE,
-              ByteWriter.encodeExactly(
-                  writer -> ExportPage.CODEC.write(page.toOutdatedPage(), writer)));
+    if (request.acceptHeader().contains(BINARY_MEDIA_TYPE_PREFIX)) {
+      throw new ApiException(
+          ErrorCode.INVALID_REQUEST,
+          "this server exports "
+              + ExportPage.MEDIA_TYPE
+              + ", which Accept does not name; run the epochsync command of the server's release");
     }
     return (page, hashes) ->
         new GatedResponse.Document(Response.JSON, ExportDocuments.encodePage(page, hashes));

@@ -241,7 +241,7 @@ final class SyncRoutes {
 
   private static SyncService.PageEncoding selectEncoding(Request request) {
     if (request.acceptsOnlyOutdatedFrames()) {
-      return SyncService.PageEncoding.BINARY_STATES;
+      return SyncService.PageEncoding.OUTDATED;
     }
     return request.acceptsFrames()
         ? SyncService.PageEncoding.BINARY

@@ -21,6 +21,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
@@ -125,7 +126,7 @@ class ApiTest {
   }
 
   @Test
-  void outdatedClientGetsRemovalsAndStatesInsteadOfChanges() throws Exception {
+  void outdatedClientPushesAndGetsRemovalsButNoRecords() throws Exception {
     node.createTeam("outdated", "nurse", "leaving", "first");
     node.createTeam("outdated", "nurse", "staying", "first");
     node.createTeam("outdated", "nurse", "unchanged", "first");
@@ -140,15 +141,35 @@ class ApiTest {
     Page removals = pullAsOutdatedClient(cursor, token);
     assertThat(removals.events())
         .containsExactly(new Event.RemovePatient("leaving", Event.RemoveReason.ACCESS_REVOKED));
-    Page states = pullAsOutdatedClient(removals.cursor(), token);
-    assertThat(states.events()).hasSize(2);
-    assertThat(((Event.Resync) states.events().getFirst()).reason())
-        .isEqualTo(Event.ResyncReason.TOMBSTONE_HORIZON_PASSED);
-    assertThat((Event.State) states.events().getLast())
-        .extracting(Event.State::patient, state -> state.records().isEmpty())
-        .containsExactly("staying", true);
-    assertThat(states.hasMore()).isFalse();
-    assertThat(pullAsOutdatedClient(states.cursor(), token).events()).isEmpty();
+    for (Map<String, String> headers :
+        List.of(
+            Map.of("Accept", Frame.OUTDATED_MEDIA_TYPE),
+            Map.of("Accept", Frame.MEDIA_TYPE, "Epochsync-Client", "java/0.3.0"),
+            Map.of("Accept", Frame.MEDIA_TYPE, "Epochsync-Client", "typescript/0.3.0"))) {
+      for (String body : List.of("{}", "{'cursor':'" + removals.cursor() + "'}")) {
+        HttpResponse<String> refusal = node.sendRequest(path, body, token, headers);
+        assertThat(refusal.statusCode()).isEqualTo(503);
+        assertThat(refusal.body()).contains("older than 0.4.0", "upgrade the library");
+      }
+    }
+    Map<String, String> outdatedLibrary = Map.of("Epochsync-Client", "java/0.3.0");
+    assertThat(node.sendRequest("GET /v1/teams", "", token, outdatedLibrary).body())
+        .contains("outdated");
+    String push =
+        "{'mutations':[{'key':'note','patient':'unchanged','operations':[{'op':'create','record':'note','set':{'text':'seen'}}]}]}";
+    assertThat(node.sendRequest("POST /v1/push", push, token, outdatedLibrary).body())
+        .contains("applied");
+
+    // A resync of the team replaces removals. Without a state, it would make the client erase
+    // writes.
+    node.callAsAdmin("DELETE /v1/admin/teams/outdated/members/nurse", "");
+    node.callAsAdmin("PUT /v1/admin/teams/outdated/members/nurse", "");
+    List<Event> resync = pullAsOutdatedClient(removals.cursor(), token).events();
+    assertThat(((Event.Resync) resync.getFirst()).reason())
+        .isEqualTo(Event.ResyncReason.MEMBERSHIP_CHANGED);
+    assertThat(resync.subList(1, resync.size()))
+        .isNotEmpty()
+        .hasOnlyElementsOfType(Event.State.class);
 
     node.callAsAdmin("DELETE /v1/admin/teams/outdated/members/nurse", "");
     assertThat(pullAsOutdatedClient(cursor, token).events())

@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -71,13 +72,22 @@ class ExportApiTest {
   }
 
   @Test
-  void binarySnapshotHasTeamSettingsUnlessItsReaderIsOfAnEarlierRelease() throws Exception {
+  void binarySnapshotHasTeamSettings() throws Exception {
     assertThat(listBinaryContent(ExportPage.MEDIA_TYPE))
         .contains("State", "TeamSettings", "TEAM_SETTINGS");
-    // Release 0.3.0 sends this media type, and fails on an unknown event or phase.
-    assertThat(listBinaryContent("application/vnd.epochsync.export.v1"))
-        .contains("State", "BACKUP_REPORTS", "CHANGES")
-        .doesNotContain("TeamSettings", "TEAM_SETTINGS");
+  }
+
+  @Test
+  void refusesTheBinaryFormatOfAnotherRelease() throws Exception {
+    HttpResponse<String> response =
+        node.sendRequest(
+            "POST /v1/admin/export/pages",
+            "{'cursor':'" + cursors.getFirst() + "'}",
+            node.createAdminToken("admin"),
+            Map.of("Accept", "application/vnd.epochsync.export.v1"));
+
+    assertThat(response.statusCode()).isEqualTo(400);
+    assertThat(response.body()).contains("run the epochsync command of the server's release");
   }
 
   @Test

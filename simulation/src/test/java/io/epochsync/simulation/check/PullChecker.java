@@ -34,7 +34,7 @@ final class PullChecker implements ResponseChecker {
       Author reader,
       PullRequest request,
       SyncService.PageEncoding encoding) {
-    acceptsChanges = encoding != SyncService.PageEncoding.BINARY_STATES;
+    acceptsChanges = encoding != SyncService.PageEncoding.OUTDATED;
     this.checkers = checkers;
     this.statesByCursor = statesByCursor;
     this.reader = reader;
@@ -155,7 +155,7 @@ final class PullChecker implements ResponseChecker {
           case INITIAL_SYNC -> cursor == null;
           case MEMBERSHIP_CHANGED ->
               access.getPeriod(team, reader.user()).mayHaveEndedSince(state.resyncTime);
-          case TOMBSTONE_HORIZON_PASSED -> access.isTruncationStarted() || !acceptsChanges;
+          case TOMBSTONE_HORIZON_PASSED -> access.isTruncationStarted();
           case ACCESS_GAINED -> !state.versions.containsKey(resync.patient());
           case CURSOR_INVALID, HISTORY_CHANGED -> false;
         };

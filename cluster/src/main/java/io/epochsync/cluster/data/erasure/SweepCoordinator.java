@@ -25,7 +25,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -227,10 +226,7 @@ public final class SweepCoordinator implements LeaderTask {
   }
 
   private void recordErasedCounts(List<SweepPreparation.Backlog> backlogs) {
-    knownErasedCounts =
-        backlogs.stream()
-            .map(backlog -> Objects.requireNonNullElse(backlog.erasedCount(), 0L))
-            .toList();
+    knownErasedCounts = backlogs.stream().map(SweepPreparation.Backlog::erasedCount).toList();
   }
 
   private OldDiskCheck.Request createDiskCheck() {

@@ -64,10 +64,9 @@ public final class SweepPreparation {
    * The unerased purges of one directory.
    *
    * @param oldestFencedMillis the time of the oldest purge that no sweep covers, or null
-   * @param erasedCount the number of earlier purges; null from a node of release 0.2.0
+   * @param erasedCount the number of earlier purges
    */
-  record Backlog(
-      boolean isSweeping, @Nullable Long oldestFencedMillis, @Nullable Long erasedCount) {}
+  record Backlog(boolean isSweeping, @Nullable Long oldestFencedMillis, long erasedCount) {}
 
   /** A new sweep, and each partition's number of purges that were erased before it. */
   record Prepared(Sweep sweep, List<Long> erasedCounts) {}

@@ -27,7 +27,7 @@ record Pull(
     SyncService.PageEncoding encoding,
     ResponseChannel channel,
     Directories directories) {
-  private static final Pattern OLD_LIBRARY = Pattern.compile("[a-z]+/0\\.[0-3]\\.");
+  private static final Pattern OUTDATED_LIBRARY = Pattern.compile("(java|typescript)/0\\.[0-3]\\.");
 
   /** How long the removal of a team waits for the partition of its user. */
   private static final long DEVICE_LOOKUP_TIMEOUT_MILLIS = 2000;
@@ -57,10 +57,20 @@ record Pull(
         && (client.startsWith("java/") || client.startsWith("typescript/"));
   }
 
-  /** The libraries before 0.4.0 erase their applied writes at a resync page without states. */
-  boolean acceptsResyncWithoutData() {
+  /** Returns whether the client is older than 0.4.0. It still gets removals. */
+  boolean isOutdated() {
     String client = caller.client();
-    return acceptsLeaseEnd() && client != null && !OLD_LIBRARY.matcher(client).lookingAt();
+    return encoding == SyncService.PageEncoding.OUTDATED
+        || (isStream() && client != null && OUTDATED_LIBRARY.matcher(client).lookingAt());
+  }
+
+  /** A client retries after a 503, so it keeps its writes and gets later removals. */
+  void refuseOutdatedClient() {
+    channel.fail(
+        new ApiException(
+            ErrorCode.UNAVAILABLE,
+            "this client library is older than 0.4.0, so it can push and gets removals, but gets no"
+                + " records; upgrade the library"));
   }
 
   boolean hasExpired(EventLoop loop) {

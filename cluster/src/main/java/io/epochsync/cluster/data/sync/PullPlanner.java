@@ -1,6 +1,5 @@
 package io.epochsync.cluster.data.sync;
 
-import io.epochsync.cluster.api.SyncService;
 import io.epochsync.cluster.data.admission.AdmissionQueue;
 import io.epochsync.cluster.data.fence.PageMemory;
 import io.epochsync.consensus.runtime.EventLoop;
@@ -58,10 +57,13 @@ final class PullPlanner {
       return createPlanner(team).planWithoutData(position);
     }
     PagePlan removals = planRemovals(team, position);
+    if (pull.isOutdated()) {
+      return removals != null ? removals : planDataPage(team, position);
+    }
     if (removals != null && pull.isStream() && isBehindHead(team, position)) {
       return removals;
     }
-    if (removals == null && pull.acceptsResyncWithoutData()) {
+    if (removals == null && pull.acceptsLeaseEnd()) {
       // The resync of a team replaces removals, so it must not be held back with a late page.
       PagePlan resync = createPlanner(team).planWithoutData(position);
       if (!resync.isEmpty()) {
@@ -76,8 +78,8 @@ final class PullPlanner {
   }
 
   PagePlan planDataPage(Team team, StartPosition position) {
-    return pull.encoding() == SyncService.PageEncoding.BINARY_STATES
-        ? createPlanner(team).planPageOfStates(position)
+    return pull.isOutdated()
+        ? createPlanner(team).planForOutdatedClient(position)
         : createPlanner(team).planPage(position);
   }
 

@@ -284,6 +284,10 @@ final class PullSession implements GatedTransmission.Sender {
       pull.refuseExpiredToken();
       return;
     }
+    if (plan.isEmpty() && pull.isOutdated()) {
+      pull.refuseOutdatedClient();
+      return;
+    }
     if (plan.isEmpty() && loop.getMonotonicMillis() < quietUntilMillis) {
       position = new StartPosition.At(plan.cursor());
       awaitEvents();
@@ -488,6 +492,7 @@ final class PullSession implements GatedTransmission.Sender {
         !pull.isStream()
             || pull.request().isSinglePage()
             || hasExpired
+            || pull.isOutdated()
             || !(plan.hasMore() || isFollowing);
     long leaseEndMillis =
         plan.scope().hasRecordData() && pull.acceptsLeaseEnd() ? getLeaseEndMillis() : NO_LEASE_END;
