@@ -45,7 +45,7 @@ final class ServerCommand implements Callable<Integer> {
     if (hasJsonLogs) {
       selectJsonLogs();
     }
-    Node node = Node.start(ConfigLoader.load(configFile), createsCluster);
+    Node node = Node.start(ConfigLoader.load(configFile, System.getenv()), createsCluster);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> closeNode(node), "node-shutdown"));
     Thread.currentThread().join();
     return 0;

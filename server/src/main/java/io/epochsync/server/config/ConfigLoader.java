@@ -37,6 +37,15 @@ public final class ConfigLoader {
 
   /** Returns the content of {@code file} over the defaults, or throws {@link ConfigException}. */
   public static NodeConfig load(Path file) {
+    return load(file, Map.of());
+  }
+
+  /**
+   * As {@link #load(Path)}, with the {@link EnvironmentOverrides} of {@code environment} over the
+   * file.
+   */
+  public static NodeConfig load(Path file, Map<String, String> environment) {
+    EnvironmentOverrides overrides = new EnvironmentOverrides(MAPPER, environment);
     Path directory = Objects.requireNonNull(file.toAbsolutePath().getParent());
     try (InputStream defaults = ConfigLoader.class.getResourceAsStream("defaults.yaml")) {
       byte[] yaml = Files.readAllBytes(file);
@@ -44,6 +53,7 @@ public final class ConfigLoader {
       if (!(MAPPER.readTree(yaml) instanceof ObjectNode content)) {
         throw new ConfigException(file + ": expected a YAML mapping");
       }
+      overrides.applyTo(content);
       if (!content.hasNonNull("nodeId")) {
         throw new ConfigException(file + ": nodeId is required");
       }
@@ -53,7 +63,8 @@ public final class ConfigLoader {
               new SimpleModule().addDeserializer(Path.class, new PathDeserializer(directory)))
           .treeToValue(merge((ObjectNode) MAPPER.readTree(defaults), content), NodeConfig.class);
     } catch (JsonProcessingException error) {
-      throw new ConfigException(file + ": " + describeError(error), error);
+      String message = describeError(error);
+      throw new ConfigException(file + ": " + message + overrides.describeSources(message), error);
     } catch (IOException error) {
       throw new ConfigException(
           "cannot read " + file + ": " + error.getClass().getSimpleName(), error);
