@@ -14,6 +14,9 @@ import io.epochsync.core.testing.MarkerScanner;
 import io.epochsync.protocol.Field;
 import io.epochsync.protocol.Operation;
 import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,6 +24,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -39,6 +43,8 @@ final class ErasureIT {
   private static final int STOPPED_NODE = 2;
   private static final Duration SYNC_TIMEOUT = Duration.ofSeconds(90);
   private static final List<String> RECORDS = List.of("visit", "chart");
+  private static final int SPAN_BLOCK_COUNT = 5;
+  private static final Pattern MERGE_COUNT = Pattern.compile("decision=\"merge_blocks\"} [1-9]");
 
   @TempDir private Path clusterDirectory;
   @TempDir private Path tabletDirectory;
@@ -100,6 +106,49 @@ final class ErasureIT {
     syncTablets();
     assertOnlyMarkersOf();
     Conditions.waitUntil("no tablet is pending", () -> listPendingUsers(purge).isEmpty());
+  }
+
+  @Test
+  void purgedDataOfAStoredSpanIsNeitherSentNorKept() throws Exception {
+    Path input =
+        Files.write(
+            inputDirectory.resolve("patients.jsonl"),
+            List.of(formatImport("p1", RECORDS), formatImport("p2", List.of("other"))));
+    admin.runSuccessfully("import", input);
+    admin.runSuccessfully("team grant north south-nurse");
+    syncTablets();
+    // Each large value seals a block.
+    for (int block = 0; block < SPAN_BLOCK_COUNT; block++) {
+      writeMarkers(formerTablet, "merged");
+      Field large = Edit.createTextField("large", "x".repeat(400_000 + block));
+      formerTablet.write(Edit.of("p2", Operation.update("other", large)));
+    }
+    formerTablet.sync(SYNC_TIMEOUT).join();
+    for (int node = 0; node < NODE_COUNT; node++) {
+      waitUntilMerged(node);
+      assertThat(MarkerScanner.findMarkers(cluster.getDataDirectory(node)))
+          .contains("visit-merged");
+    }
+
+    admin.runSuccessfully("purge records p1 visit");
+    syncTablets();
+    admin.runSuccessfully("purge patient p1 --wait");
+
+    assertThat(currentTablet.getPatient("p1").orElseThrow().records()).containsOnlyKeys("chart");
+    assertThat(MarkerScanner.findMarkers(tabletDirectory))
+        .containsExactlyInAnyOrder("other-imported", "chart-imported", "chart-merged");
+    assertThat(MarkerScanner.findMarkers(clusterDirectory)).containsExactly("other-imported");
+  }
+
+  private void waitUntilMerged(int node) throws Exception {
+    HttpRequest request =
+        HttpRequest.newBuilder(URI.create(cluster.getClientUrl(node) + "/metrics")).build();
+    Conditions.waitUntil(
+        "node " + node + " has merged blocks",
+        () ->
+            MERGE_COUNT
+                .matcher(cluster.getHttpClient().send(request, BodyHandlers.ofString()).body())
+                .find());
   }
 
   /** Imports, shares and reassigns patient p1, and leaves a held write and an overwritten value. */

@@ -5,18 +5,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochsync.client.Edit;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
+import io.epochsync.core.team.Feed;
 import io.epochsync.protocol.Mutation;
 import io.epochsync.protocol.Operation;
 import io.epochsync.protocol.Operations;
 import io.epochsync.simulation.cluster.SimulatedCluster;
+import io.epochsync.simulation.cluster.SimulatedNode;
 import io.epochsync.simulation.workload.DirectReader;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 final class CacheWarmerTest {
-  /** Two full blocks, so that the feed has no tail. */
-  private static final int CHANGE_COUNT = 4_096;
+  /** Four full blocks, so that the feed has no tail. */
+  private static final int CHANGE_COUNT = 8_192;
 
   private static final int PUSH_SIZE = 128;
 
@@ -27,19 +29,10 @@ final class CacheWarmerTest {
   private final DirectReader reader = new DirectReader(scenario.cluster, Scenario.NURSE, "north");
 
   @Test
-  void catchUpAfterAWaveNeedsNoJob() {
+  void catchUpAfterABurstNeedsNoJob() {
     List<String> gained = IntStream.range(0, GAIN_COUNT).mapToObj(index -> "g" + index).toList();
     gained.forEach(patient -> scenario.importPatient(patient, "south"));
-    scenario.importPatient("p0", "north");
-    scenario.importPatient("p1", "north");
-    scenario.pullEvents(reader, scenario.leader);
-    for (int start = 0; start < CHANGE_COUNT; start += PUSH_SIZE) {
-      scenario.awaitResult(
-          scenario.cluster.pushMutations(
-              scenario.leader,
-              SimulatedCluster.ADMINISTRATOR,
-              IntStream.range(start, start + PUSH_SIZE).mapToObj(this::createMutation).toList()));
-    }
+    writeBlocks();
     scenario.awaitResult(scenario.administrator.assignPatient("p0", List.of("south")));
     scenario.awaitResult(
         Futures.callAll(
@@ -51,6 +44,54 @@ final class CacheWarmerTest {
     // One removal, a resync and a state for each gain, and the changes of p1.
     assertThat(scenario.pullEvents(reader, scenario.leader))
         .hasSize(1 + 2 * GAIN_COUNT + CHANGE_COUNT / 2);
+  }
+
+  @Test
+  void followerServesChangesWithoutAJob() {
+    writeBlocks();
+    scenario.awaitResult(scenario.administrator.assignPatient("p0", List.of("south")));
+    scenario.scheduler.runFor(10_000);
+
+    scenario.otherNode.getMachine().getLoop().setJobsSuspended(EventLoop.Priority.READ, true);
+
+    assertThat(scenario.pullEvents(reader, scenario.otherNode)).hasSize(1 + CHANGE_COUNT / 2);
+  }
+
+  @Test
+  void everyReplicaKeepsItsSpanAcrossARestart() {
+    writeBlocks();
+    scenario.scheduler.runFor(10_000);
+    assertOneSpanOnEachNode();
+
+    for (SimulatedNode node : scenario.cluster.getNodes()) {
+      node.stopProcess();
+      scenario.scheduler.runFor(10_000);
+      node.startProcess();
+      scenario.scheduler.runFor(500);
+    }
+
+    assertOneSpanOnEachNode();
+  }
+
+  private void assertOneSpanOnEachNode() {
+    for (SimulatedNode node : scenario.cluster.getNodes()) {
+      Feed feed = node.listPartitionReplicas().getFirst().getState().findTeam("north").getFeed();
+      assertThat(feed.selectRange(0).endOffset()).isEqualTo(CHANGE_COUNT);
+    }
+  }
+
+  /** Leaves the reader before all changes. */
+  private void writeBlocks() {
+    scenario.importPatient("p0", "north");
+    scenario.importPatient("p1", "north");
+    scenario.pullEvents(reader, scenario.leader);
+    for (int start = 0; start < CHANGE_COUNT; start += PUSH_SIZE) {
+      scenario.awaitResult(
+          scenario.cluster.pushMutations(
+              scenario.leader,
+              SimulatedCluster.ADMINISTRATOR,
+              IntStream.range(start, start + PUSH_SIZE).mapToObj(this::createMutation).toList()));
+    }
   }
 
   private Mutation createMutation(int index) {

@@ -41,6 +41,7 @@ import io.epochsync.cluster.data.export.NodeExportService;
 import io.epochsync.cluster.data.export.PurgeSearch;
 import io.epochsync.cluster.data.export.SurvivingCopy;
 import io.epochsync.cluster.data.fence.PageMemory;
+import io.epochsync.cluster.data.maintenance.BlockMerger;
 import io.epochsync.cluster.data.maintenance.CacheWarmer;
 import io.epochsync.cluster.data.maintenance.CheckpointScheduler;
 import io.epochsync.cluster.data.maintenance.MemoryMonitor;
@@ -327,6 +328,7 @@ final class ShardDataPlane implements DataPlane {
         .schedule();
     new StateWarmer(loop, host, view, replicas, router, caches, bulkLoad).schedule();
     cacheWarmer.schedule();
+    new BlockMerger(loop, host, replicas, bulkLoad, decisions).schedule();
     new MemoryMonitor(
             loop,
             host,

@@ -11,5 +11,7 @@ public enum SchedulingDecision implements WireName {
   /** A checkpoint or flush that is due waits for the end of bulk load. */
   POSTPONE_CHECKPOINT,
   /** A follower's committed entries may wait for the shard's catch-ups. */
-  POSTPONE_ENTRIES
+  POSTPONE_ENTRIES,
+  /** Stored blocks of a feed are merged into a span. */
+  MERGE_BLOCKS
 }

@@ -96,6 +96,11 @@ public final class AccessLog extends Persistent {
     return removals == null || removals.stream().anyMatch(predicate);
   }
 
+  /** Returns whether a checkpoint has captured every removal. */
+  boolean isCheckpointed() {
+    return capturedEpoch == getLastEpoch();
+  }
+
   /** Returns whether each epoch after {@code epoch}, up to the last removal, is a known purge. */
   boolean hasOnlyPurgesAfter(long epoch) {
     return epoch >= purgeRunStartEpoch;

@@ -28,6 +28,9 @@ public final class DeviceRegistry {
   /** The further stores of a device share one row, so that a device cannot fill the registry. */
   private static final int MAX_STORES_PER_DEVICE = 256;
 
+  /** The first rows, in order of user, stand for all of a larger team. */
+  private static final int MAX_SAMPLED_STORES = 1_000;
+
   private static final RecordCodec<DeviceSync> CODEC = RecordCodec.of(DeviceSync.class);
 
   private final String team;
@@ -60,6 +63,16 @@ public final class DeviceRegistry {
   /** As {@link #streamDevicesAfter}, for the stores of {@code user}. */
   public Stream<DeviceSync> streamUserStores(String user) {
     return streamDevicesAfter(user).takeWhile(sync -> sync.reader().user().equals(user));
+  }
+
+  /** Returns the ascending times of the last pulls of the stores that have a copy. */
+  long[] sampleSyncTimesMillis() {
+    return streamDevicesAfter("")
+        .limit(MAX_SAMPLED_STORES)
+        .filter(DeviceSync::hasCopy)
+        .mapToLong(DeviceSync::timeMillis)
+        .sorted()
+        .toArray();
   }
 
   /** Returns whether {@code sync} differs enough from the registry to be worth a log entry. */

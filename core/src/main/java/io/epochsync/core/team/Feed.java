@@ -12,13 +12,9 @@ import io.epochsync.core.store.Store;
 import io.epochsync.core.store.Table;
 import io.epochsync.protocol.ChangeRows;
 import io.epochsync.protocol.Event;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Objects;
-import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -47,10 +43,8 @@ public final class Feed extends Persistent {
   private final TeamSegment segment;
   private final ChangeTracker changes;
   private final BuildCache cache;
-  private final NavigableMap<Long, FeedBlock> sealedBlocks = new TreeMap<>();
-  private final Set<FeedBlock> blocksToWrite = new LinkedHashSet<>();
+  private final SealedBlocks sealedBlocks;
   private final NavigableSet<Long> chunkEndOffsets = new TreeSet<>();
-  private final FeedSpans spans;
   private FeedBlock tail;
   private UnstoredChanges tailChanges;
   private long horizon;
@@ -86,7 +80,7 @@ public final class Feed extends Persistent {
       BuildCache cache) {
     this.team = team;
     this.accessLog = accessLog;
-    spans = new FeedSpans(sealedBlocks, accessLog, cache);
+    sealedBlocks = new SealedBlocks(accessLog, changes, cache);
     this.changes = changes;
     this.cache = cache;
     this.segment = segment;
@@ -100,7 +94,7 @@ public final class Feed extends Persistent {
         FeedBlock.HEADER_CODEC,
         header -> {
           Feed feed = feeds.apply(header.team());
-          feed.sealedBlocks.put(header.startOffset(), new FeedBlock(header, feed.accessLog));
+          feed.sealedBlocks.addBlock(new FeedBlock(header, feed.accessLog));
         });
     Table.FEED_TAIL.loadRows(
         store,
@@ -128,9 +122,8 @@ public final class Feed extends Persistent {
     return horizon;
   }
 
-  /** Returns the builds of the sealed blocks, newest first, up to about {@code maxBytes}. */
-  public List<SharedBuild<Payload>> listSealedBlocks(long maxBytes) {
-    return spans.listBuilds(maxBytes);
+  public SealedBlocks getSealedBlocks() {
+    return sealedBlocks;
   }
 
   /**
@@ -141,17 +134,6 @@ public final class Feed extends Persistent {
    */
   public Segment selectSegment(
       long offset, long firstSkippableOffset, long maxBytes, SizeEstimator estimator) {
-    FeedSpan span = offset >= tail.getStartOffset() ? null : spans.findSpan(offset);
-    if (span != null
-        && span.getStartOffset() >= firstSkippableOffset
-        && span.isCheaperThanBlocks(offset)) {
-      Segment segment =
-          createSegment(
-              span, span.getStartOffset(), span.getEndOffset(), span.getRawBytes(), estimator);
-      if (segment.estimatedBytes <= maxBytes) {
-        return segment;
-      }
-    }
     FeedBlock block = findBlock(offset);
     long startOffset = block.getStartOffset();
     long endOffset = block.getEndOffset();
@@ -166,20 +148,27 @@ public final class Feed extends Persistent {
       startOffset = Objects.requireNonNullElse(chunkEndOffsets.floor(offset), startOffset);
       endOffset = Objects.requireNonNullElse(chunkEndOffsets.higher(offset), endOffset);
     }
-    // A few changes at the end of a block are cheaper to encode again than the block is to send.
-    boolean isWorthSharing =
-        endOffset - offset >= MIN_CHUNK_CHANGES
-            || offset - startOffset <= MAX_SKIPPED_PER_READ_CHANGE * (endOffset - offset);
-    if (isShared && isWorthSharing && startOffset >= firstSkippableOffset) {
-      Segment segment =
-          createSegment(
-              block == tail ? block.createSlice(startOffset, endOffset) : block,
-              startOffset,
-              endOffset,
-              block.estimateRawBytes(startOffset, endOffset),
-              estimator);
-      if (segment.estimatedBytes <= maxBytes) {
-        return segment;
+    while (isShared) {
+      long rawBytes = block.estimateRawBytes(startOffset, endOffset);
+      boolean isLong =
+          block.isStored() && FeedBlock.exceedsBlockSize(endOffset - startOffset, rawBytes);
+      // A few changes at the end of a block are cheaper to encode again than the block is to send.
+      boolean isWorthSharing =
+          (!isLong && endOffset - offset >= MIN_CHUNK_CHANGES)
+              || offset - startOffset <= MAX_SKIPPED_PER_READ_CHANGE * (endOffset - offset);
+      if (isWorthSharing && startOffset >= firstSkippableOffset) {
+        Segment segment = createSharedSegment(block, startOffset, endOffset, estimator);
+        if (segment.estimatedBytes <= maxBytes) {
+          return segment;
+        }
+      }
+      // The readers who cannot take a whole span share its halves.
+      isShared = isLong;
+      long middleOffset = (startOffset + endOffset) / 2;
+      if (isLong && offset < middleOffset) {
+        endOffset = middleOffset;
+      } else if (isLong) {
+        startOffset = middleOffset;
       }
     }
     while (endOffset - offset > 1
@@ -233,7 +222,7 @@ public final class Feed extends Persistent {
   private @Nullable FeedBlock findLastBlockBefore(long beforeMillis) {
     FeedBlock found = null;
     long previousMillis = 0;
-    for (FeedBlock block : Lists.append(List.copyOf(sealedBlocks.values()), tail)) {
+    for (FeedBlock block : Lists.append(List.copyOf(sealedBlocks.blocks.values()), tail)) {
       long newestMillis = block.getNewestCommitMillis();
       if (block.getChangeCount() > 0
           && block.getOldestCommitMillis(Math.min(previousMillis, newestMillis)) < beforeMillis) {
@@ -251,18 +240,7 @@ public final class Feed extends Persistent {
     if (horizon == getHeadOffset()) {
       sealTail();
     }
-    long firstOffset = getFirstStoredOffset();
-    while (!sealedBlocks.isEmpty()
-        && sealedBlocks.firstEntry().getValue().getEndOffset() <= horizon) {
-      FeedBlock block = sealedBlocks.pollFirstEntry().getValue();
-      blocksToWrite.remove(block);
-      cache.discardValue(block);
-      block.captureDeletion(changes.getNextCheckpoint());
-    }
-    if (getFirstStoredOffset() > firstOffset) {
-      spans.dropSpansBelow(getFirstStoredOffset());
-      accessLog.feedRemovals.dropRemovalsBelow(getFirstStoredOffset());
-    }
+    sealedBlocks.dropBlocksBelow(horizon);
   }
 
   /**
@@ -271,12 +249,12 @@ public final class Feed extends Persistent {
    */
   public FeedScrub startScrub() {
     segment.sealSegment();
-    return new FeedScrub(sealedBlocks, tail.getStartOffset(), cache);
+    return new FeedScrub(sealedBlocks.blocks, tail.getStartOffset(), cache);
   }
 
   /** Returns the start of the first block, which can precede the horizon. */
   long getFirstStoredOffset() {
-    return sealedBlocks.isEmpty() ? tail.getStartOffset() : sealedBlocks.firstKey();
+    return sealedBlocks.blocks.isEmpty() ? tail.getStartOffset() : sealedBlocks.blocks.firstKey();
   }
 
   /** Call it after each change. */
@@ -288,8 +266,7 @@ public final class Feed extends Persistent {
 
   @Override
   protected void captureRows(Checkpoint checkpoint) {
-    blocksToWrite.forEach(block -> block.captureRows(checkpoint, cache));
-    blocksToWrite.clear();
+    sealedBlocks.captureRows(checkpoint);
     checkpoint.putRow(
         Table.FEED_TAIL.createKey(team),
         TAIL_CODEC,
@@ -297,9 +274,7 @@ public final class Feed extends Persistent {
   }
 
   private FeedBlock findBlock(long offset) {
-    return offset >= tail.getStartOffset()
-        ? tail
-        : Objects.requireNonNull(sealedBlocks.floorEntry(offset)).getValue();
+    return offset >= tail.getStartOffset() ? tail : sealedBlocks.getBlock(offset);
   }
 
   private void openTail(long startOffset, long cleanEpoch) {
@@ -309,8 +284,7 @@ public final class Feed extends Persistent {
 
   private void sealTail() {
     if (tail.getChangeCount() > 0) {
-      sealedBlocks.put(tail.getStartOffset(), tail);
-      blocksToWrite.add(tail);
+      sealedBlocks.addBlock(tail);
       tailChanges.retainRecords();
       changes.markDirty(this);
       openTail(tail.getEndOffset(), accessLog.getLastEpoch());
@@ -318,22 +292,25 @@ public final class Feed extends Persistent {
     }
   }
 
-  private Segment createSegment(
-      SharedBuild<Payload> build,
-      long startOffset,
-      long endOffset,
-      long rawBytes,
-      SizeEstimator estimator) {
+  private Segment createSharedSegment(
+      FeedBlock block, long startOffset, long endOffset, SizeEstimator estimator) {
+    long changeCount = endOffset - startOffset;
+    boolean isWhole = block != tail && changeCount == block.getChangeCount();
+    SharedBuild<Payload> build = isWhole ? block : block.createSlice(startOffset, endOffset);
     SharedBuild.Stamped<Payload> cached = cache.findValue(build);
+    Integer payloadBytes = isWhole ? block.getPayloadBytes() : null;
+    if (cached != null) {
+      payloadBytes = cached.value().getLength();
+    }
+    long rawBytes = block.estimateRawBytes(startOffset, endOffset);
     return new Segment(
         build,
         null,
         startOffset,
         endOffset,
-        cached == null
-            ? estimator.estimateBytes(rawBytes, endOffset - startOffset)
-            : estimator.estimateBuiltBytes(
-                rawBytes, endOffset - startOffset, cached.value().getLength()));
+        payloadBytes == null
+            ? estimator.estimateBytes(rawBytes, changeCount)
+            : estimator.estimateBuiltBytes(rawBytes, changeCount, payloadBytes));
   }
 
   private static long estimateBytes(

@@ -8,6 +8,7 @@ import io.epochsync.core.store.Table;
 import io.epochsync.protocol.ChangeBlock;
 import io.epochsync.protocol.ChangeRows;
 import io.epochsync.protocol.Event;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
@@ -16,8 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A range of a team's feed. A block is open while changes are appended, sealed when it is full, and
- * stored once a checkpoint has compressed it. Replicas need not agree on the boundaries. As a
- * {@link SharedBuild}, it is stamped with the epoch up to which it is filtered.
+ * stored once a checkpoint has compressed it. A merge replaces stored blocks by a longer one, a
+ * span. Replicas need not agree on the boundaries. As a {@link SharedBuild}, a block is stamped
+ * with the epoch up to which it is filtered.
  */
 final class FeedBlock implements SharedBuild<Payload> {
   static final RecordCodec<Header> HEADER_CODEC = RecordCodec.of(Header.class);
@@ -41,8 +43,17 @@ final class FeedBlock implements SharedBuild<Payload> {
   private long checkedEpoch;
   private long lastOverlapEpoch;
 
-  /** A truncated block can no longer be filtered, so a plan that still names it gets no data. */
+  /** Null if the block is not stored, or was stored by release 0.4.0 or earlier. */
+  private @Nullable Integer payloadBytes;
+
+  /**
+   * A truncated or merged block can no longer be filtered, so a plan that still names it gets no
+   * data.
+   */
   private boolean isDeleted;
+
+  /** The span that replaces this block. It is set before the rows change, for running jobs. */
+  private volatile @Nullable FeedBlock successor;
 
   /** Null once the block is stored. */
   private @Nullable UnstoredChanges rows;
@@ -55,7 +66,8 @@ final class FeedBlock implements SharedBuild<Payload> {
       int rawBytes,
       long newestCommitMillis,
       long cleanEpoch,
-      @Nullable Long oldestCommitMillis) {}
+      @Nullable Long oldestCommitMillis,
+      @Nullable Integer payloadBytes) {}
 
   FeedBlock(Header header, AccessLog accessLog) {
     this.accessLog = accessLog;
@@ -65,6 +77,7 @@ final class FeedBlock implements SharedBuild<Payload> {
     rawBytes = header.rawBytes;
     newestCommitMillis = header.newestCommitMillis;
     oldestCommitMillis = header.oldestCommitMillis;
+    payloadBytes = header.payloadBytes;
     cleanEpoch = header.cleanEpoch;
     checkedEpoch = cleanEpoch;
   }
@@ -72,9 +85,72 @@ final class FeedBlock implements SharedBuild<Payload> {
   static FeedBlock open(
       String team, long startOffset, long cleanEpoch, AccessLog accessLog, UnstoredChanges rows) {
     FeedBlock block =
-        new FeedBlock(new Header(team, startOffset, 0, 0, 0, cleanEpoch, null), accessLog);
+        new FeedBlock(new Header(team, startOffset, 0, 0, 0, cleanEpoch, null, null), accessLog);
     block.rows = rows;
     return block;
+  }
+
+  /**
+   * Adds to {@code batch} the span that replaces the adjacent stored {@code sources}, and has the
+   * key of the first. It is filtered only if the store has every removal, so that the rows never
+   * depend on an entry after the last checkpoint.
+   */
+  static FeedBlock captureMerge(List<FeedBlock> sources, Checkpoint batch, BuildCache cache) {
+    FeedBlock first = sources.getFirst();
+    AccessLog accessLog = first.accessLog;
+    FeedBlock span =
+        new FeedBlock(
+            new Header(
+                first.team,
+                first.startOffset,
+                sources.stream().mapToInt(FeedBlock::getChangeCount).sum(),
+                sources.stream().mapToInt(FeedBlock::getRawBytes).sum(),
+                sources.stream().mapToLong(FeedBlock::getNewestCommitMillis).max().orElseThrow(),
+                sources.stream().mapToLong(FeedBlock::getCleanEpoch).min().orElseThrow(),
+                first.oldestCommitMillis == null
+                    ? null
+                    : sources.stream()
+                        .mapToLong(source -> source.getOldestCommitMillis(Long.MAX_VALUE))
+                        .min()
+                        .orElseThrow(),
+                null),
+            accessLog);
+    boolean isFiltered = accessLog.isCheckpointed();
+    Supplier<VisibilityFilter> filter =
+        isFiltered
+            ? accessLog.feedRemovals.captureFilter(
+                span.cleanEpoch, span.startOffset, span.getEndOffset())
+            : VisibilityFilter::createEmpty;
+    boolean isCached = sources.stream().anyMatch(source -> cache.findValue(source) != null);
+    for (FeedBlock source : sources) {
+      source.successor = span;
+      if (!source.equals(first)) {
+        source.deleteRows(batch);
+      }
+      batch.addCompletion(
+          () -> {
+            source.isDeleted = true;
+            cache.discardValue(source);
+          });
+    }
+    span.captureRows(
+        batch,
+        new Job<>(
+            isFiltered ? accessLog.getLastEpoch() : span.cleanEpoch,
+            store -> {
+              List<byte[]> payloads = new ArrayList<>();
+              for (FeedBlock source : sources) {
+                payloads.add(source.requireRow(store.get(source.createPayloadKey())));
+              }
+              return Payload.wrap(ChangeBlock.merge(payloads, 0, Long.MAX_VALUE, filter.get()));
+            }),
+        isCached ? cache : null);
+    return span;
+  }
+
+  /** Returns whether a range is longer than a sealed block, so that it has to be a span's. */
+  static boolean exceedsBlockSize(long changeCount, long rawBytes) {
+    return changeCount > MAX_CHANGE_COUNT || (changeCount > 1 && rawBytes > MAX_RAW_BYTES);
   }
 
   long getStartOffset() {
@@ -113,6 +189,30 @@ final class FeedBlock implements SharedBuild<Payload> {
 
   boolean isDeleted() {
     return isDeleted;
+  }
+
+  boolean isStored() {
+    return rows == null;
+  }
+
+  /** Returns whether a span that replaces this block is being written. */
+  boolean isMerging() {
+    return successor != null && !isDeleted;
+  }
+
+  /** Returns the size of the stored payload, or null if it is unknown. */
+  @Nullable Integer getPayloadBytes() {
+    return payloadBytes;
+  }
+
+  int getPayloadBytesBound() {
+    return Objects.requireNonNullElse(payloadBytes, rawBytes);
+  }
+
+  long estimatePayloadBytes() {
+    return payloadBytes == null
+        ? SizeEstimator.BINARY.estimateBytes(rawBytes, changeCount)
+        : payloadBytes;
   }
 
   /** Returns whether the rows or the stored payload may contain removed data. */
@@ -160,7 +260,7 @@ final class FeedBlock implements SharedBuild<Payload> {
       return store -> range.get().decode();
     }
     return store -> {
-      byte[] payload = store.get(createPayloadKey());
+      byte[] payload = readPayload(store);
       return payload == null
           ? null
           : ChangeBlock.decode(payload, fromOffset).stream()
@@ -176,15 +276,6 @@ final class FeedBlock implements SharedBuild<Payload> {
             || accessLog.feedRemovals.findLastOverlap(cleanEpoch, fromOffset, toOffset) > 0
         ? null
         : rows.captureRows(fromOffset, toOffset);
-  }
-
-  /** Returns work for any thread that reads the changes, filtered up to the clean epoch. */
-  Function<Store, byte @Nullable []> capturePayload() {
-    if (rows == null) {
-      return store -> store.get(createPayloadKey());
-    }
-    Supplier<ChangeRows> range = rows.captureRows(startOffset, getEndOffset());
-    return store -> range.get().encodePayload();
   }
 
   /** Returns the build of a block that has only the changes of a range of this one. */
@@ -226,49 +317,84 @@ final class FeedBlock implements SharedBuild<Payload> {
   void captureRows(Checkpoint checkpoint, BuildCache cache) {
     Stamped<Payload> cached = cache.findValue(this);
     // A checkpoint can outlive the cache's reference, so it gets a copy.
-    Job<Payload> job =
+    captureRows(
+        checkpoint,
         createJob(
             cached == null
                 ? null
-                : new Stamped<>(cached.stamp(), Payload.wrap(cached.value().toArray())));
-    Header header =
-        new Header(
-            team,
-            startOffset,
-            changeCount,
-            rawBytes,
-            newestCommitMillis,
-            job.stamp(),
-            oldestCommitMillis);
-    Payload[] payload = new Payload[1];
-    checkpoint.putRow(Table.BLOCK_HEADER.createKey(team, startOffset), HEADER_CODEC, header);
-    checkpoint.addStep(
-        (store, batch) -> {
-          payload[0] =
-              Objects.requireNonNull(
-                  job.work().apply(store),
-                  () -> "the store lacks the block at offset " + startOffset + " of team " + team);
-          batch.put(createPayloadKey(), payload[0].toArray());
-        });
-    checkpoint.addCompletion(
-        () -> {
-          cleanEpoch = job.stamp();
-          rows = null;
-          cache.offerValue(this, new Stamped<>(job.stamp(), payload[0]));
-        });
+                : new Stamped<>(cached.stamp(), Payload.wrap(cached.value().toArray()))),
+        cache);
   }
 
   void captureDeletion(Checkpoint checkpoint) {
     isDeleted = true;
+    deleteRows(checkpoint);
+  }
+
+  /** Stores the payload that {@code job} builds, and offers it to {@code cache}. */
+  private void captureRows(Checkpoint checkpoint, Job<Payload> job, @Nullable BuildCache cache) {
+    Payload[] payload = new Payload[1];
+    // These fields of a sealed block do not change, so any thread can read them.
+    checkpoint.addStep(
+        (store, batch) -> {
+          payload[0] = requireRow(job.work().apply(store));
+          batch.put(createPayloadKey(), payload[0].toArray());
+          batch.put(
+              Table.BLOCK_HEADER.createKey(team, startOffset),
+              HEADER_CODEC.encode(
+                  new Header(
+                      team,
+                      startOffset,
+                      changeCount,
+                      rawBytes,
+                      newestCommitMillis,
+                      job.stamp(),
+                      oldestCommitMillis,
+                      payload[0].getLength())));
+        });
+    checkpoint.addCompletion(
+        () -> {
+          cleanEpoch = job.stamp();
+          payloadBytes = payload[0].getLength();
+          rows = null;
+          if (cache != null) {
+            cache.offerValue(this, new Stamped<>(job.stamp(), payload[0]));
+          }
+        });
+  }
+
+  private void deleteRows(Checkpoint checkpoint) {
     checkpoint.deleteRow(Table.BLOCK_HEADER.createKey(team, startOffset));
     checkpoint.deleteRow(createPayloadKey());
   }
 
-  byte[] createPayloadKey() {
+  /**
+   * Returns the stored changes of this block, or null if they were deleted. It runs on any thread,
+   * so a merge can have replaced the row by that of the span, or deleted it.
+   */
+  private byte @Nullable [] readPayload(Store store) {
+    byte[] payload = store.get(createPayloadKey());
+    FeedBlock span = successor;
+    if (span == null) {
+      return payload;
+    }
+    payload = payload == null ? span.readPayload(store) : payload;
+    return payload == null
+        ? null
+        : ChangeBlock.merge(
+            List.of(payload), startOffset, getEndOffset(), VisibilityFilter.createEmpty());
+  }
+
+  private <T> T requireRow(@Nullable T row) {
+    return Objects.requireNonNull(
+        row, () -> "the store lacks the block at offset " + startOffset + " of team " + team);
+  }
+
+  private byte[] createPayloadKey() {
     return Table.BLOCK.createKey(team, startOffset);
   }
 
-  static Payload filterPayload(Payload payload, VisibilityFilter filter) {
+  private static Payload filterPayload(Payload payload, VisibilityFilter filter) {
     return Payload.wrap(ChangeBlock.filter(payload.toArray(), filter));
   }
 
@@ -309,7 +435,7 @@ final class FeedBlock implements SharedBuild<Payload> {
       return new Job<>(
           lastEpoch,
           store -> {
-            byte[] payload = store.get(block.createPayloadKey());
+            byte[] payload = block.readPayload(store);
             if (payload == null) {
               return null;
             }

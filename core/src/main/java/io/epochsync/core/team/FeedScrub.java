@@ -1,8 +1,10 @@
 package io.epochsync.core.team;
 
 import io.epochsync.core.store.Checkpoint;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FeedScrub {
   private static final int MAX_BATCH_BLOCKS = 8;
+
+  /** A batch ends with the block that reaches this number, which one span can. */
+  private static final int BATCH_CHANGES = 16_384;
 
   private final NavigableMap<Long, FeedBlock> blocks;
   private final BuildCache cache;
@@ -29,11 +34,21 @@ public final class FeedScrub {
 
   /** Returns the rewrite of the next blocks, or null if none is left. */
   public @Nullable Checkpoint captureBatch() {
-    List<FeedBlock> batch =
-        blocks.subMap(nextOffset, endOffset).values().stream()
-            .filter(FeedBlock::hasRemovedData)
-            .limit(MAX_BATCH_BLOCKS)
-            .toList();
+    List<FeedBlock> batch = new ArrayList<>();
+    int changeCount = 0;
+    // A merge can have joined the next block to one that was rewritten.
+    long startOffset = Objects.requireNonNullElse(blocks.floorKey(nextOffset), nextOffset);
+    for (FeedBlock block : blocks.tailMap(startOffset).values()) {
+      if (block.getStartOffset() >= endOffset
+          || batch.size() == MAX_BATCH_BLOCKS
+          || changeCount >= BATCH_CHANGES) {
+        break;
+      }
+      if (block.getEndOffset() > nextOffset && block.hasRemovedData()) {
+        batch.add(block);
+        changeCount += block.getChangeCount();
+      }
+    }
     if (batch.isEmpty()) {
       return null;
     }

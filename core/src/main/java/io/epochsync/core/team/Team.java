@@ -128,6 +128,11 @@ public final class Team extends Persistent {
     return deviceRegistry;
   }
 
+  /** Returns the merges of blocks that suit the cursors of the team's devices. It can miss. */
+  public List<SealedBlocks.Merge> planBlockMerges() {
+    return feed.getSealedBlocks().planMerges(deviceRegistry.sampleSyncTimesMillis());
+  }
+
   /** Returns the members whose user IDs follow {@code user}, in ID order. */
   public Stream<Member> streamMembersAfter(String user) {
     return sortedUsers.tailSet(user, false).stream().map(members::get);

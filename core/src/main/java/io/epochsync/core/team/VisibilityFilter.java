@@ -37,6 +37,10 @@ final class VisibilityFilter implements ChangeBlock.Filter {
     }
   }
 
+  static VisibilityFilter createEmpty() {
+    return new VisibilityFilter(List.of(), _ -> Set.of());
+  }
+
   @Override
   public boolean affectsAnyPatient() {
     return !firstVisibleOffsets.isEmpty();

@@ -73,6 +73,43 @@ final class FeedScrubTest {
     assertThat(reader.getRecords("kept")).containsOnlyKeys("chart");
   }
 
+  @Test
+  void removesDataFromASpan() {
+    runMerges();
+    FeedScrub scrub = startScrub();
+    assertThat(eraseAndScanStore()).containsExactly("kept", "moved", "purged");
+
+    finishScrub(scrub);
+
+    assertThat(eraseAndScanStore()).containsExactly("kept");
+  }
+
+  @Test
+  void removesDataFromASpanThatJoinsRewrittenAndOtherBlocks() {
+    FeedScrub scrub = startScrub();
+    runBatch(scrub.captureBatch());
+    cluster.purgePatient(
+        "kept", "large"); // A merge that is ahead of the checkpoint filters nothing.
+    runMerges();
+    FeedBlock next = cluster.getTeam(NORTH).getFeed().getSealedBlocks().getBlock(3 * 8);
+    assertThat(next.getStartOffset()).as("the span after eight blocks").isLessThan(3 * 8 - 2);
+
+    finishScrub(scrub);
+
+    assertThat(eraseAndScanStore()).containsExactly("kept");
+  }
+
+  private void runMerges() {
+    assertThat(cluster.getTeam(NORTH).planBlockMerges())
+        .isNotEmpty()
+        .allSatisfy(merge -> runBatch(merge.captureBatch()));
+  }
+
+  private void runBatch(Checkpoint batch) {
+    batch.write(replica.getStore());
+    batch.finish();
+  }
+
   private FeedScrub startScrub() {
     FeedScrub scrub = cluster.getTeam(NORTH).getFeed().startScrub();
     replica.writeCheckpoint();
@@ -83,8 +120,7 @@ final class FeedScrubTest {
   private int finishScrub(FeedScrub scrub) {
     int batchCount = 0;
     for (Checkpoint batch = scrub.captureBatch(); batch != null; batch = scrub.captureBatch()) {
-      batch.write(replica.getStore());
-      batch.finish();
+      runBatch(batch);
       batchCount++;
     }
     return batchCount;

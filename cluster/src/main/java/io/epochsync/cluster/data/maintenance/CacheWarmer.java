@@ -10,6 +10,7 @@ import io.epochsync.core.memory.Payload;
 import io.epochsync.core.model.PartitionTable;
 import io.epochsync.core.page.PagePlanner;
 import io.epochsync.core.partition.Partition;
+import io.epochsync.core.team.SealedBlocks;
 import io.epochsync.core.team.SharedBuild;
 import io.epochsync.core.team.Team;
 import java.util.ArrayDeque;
@@ -22,15 +23,21 @@ import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Builds, while no page waits, what returning tablets will need from the teams that this shard
- * leads: blocks without removed patients, and the states of gained ones. A reassignment wave is
- * then paid for before the tablets reconnect. Blocks wait for the end of a wave, because each
- * further removal would make them stale again. No storm is expected after purges, so their teams
- * are rebuilt slowly. Each team gets a share of the cache for its newest values, which displace
- * older ones. Owned by the event loop.
+ * Builds, while no page waits, what returning tablets will need: the blocks after their cursors
+ * without removed patients, and the states of gained ones. A burst of reassignments is then paid
+ * for before the tablets reconnect. Owned by the event loop.
+ *
+ * <p>The teams that this shard leads come first. During a burst they get one build at a time,
+ * because a further removal makes a block stale again. No storm is expected after purges, so their
+ * teams are rebuilt slowly. The other teams' blocks get the remaining time and memory, for a
+ * failover or for readers who move. Each team has a share of the cache for its newest values, which
+ * displace older ones.
  */
 public final class CacheWarmer {
   private static final long CHECK_INTERVAL_MILLIS = 200;
+
+  /** Followed teams, and the sizes of all, are updated at one of this many checks. */
+  private static final int CHECKS_PER_FULL_CHECK = 5;
 
   /** Keeps the workers busy for an iteration of a saturated loop, which starts the next builds. */
   private static final int MAX_RUNNING_BUILDS = 16;
@@ -44,10 +51,10 @@ public final class CacheWarmer {
   /** Unchanged teams are checked this often, because the cache can lose their entries. */
   private static final long RECHECK_MILLIS = 30_000;
 
-  /** A wave lasts while access changes in more than this part of the teams per second. */
+  /** A burst lasts while access changes in more than this part of the teams per second. */
   private static final double BURST_TEAM_FRACTION_PER_SECOND = 0.15;
 
-  /** States get this part of the cache in equal shares, and blocks the rest by feed length. */
+  /** States get this part of the cache in equal shares, and blocks the rest by their size. */
   private static final double STATE_FRACTION = 0.25;
 
   private final EventLoop loop;
@@ -55,51 +62,98 @@ public final class CacheWarmer {
   private final PartitionTable<PartitionReplica> replicas;
   private final SharedBuilds builds;
   private final BulkLoad bulkLoad;
-  private final SequencedSet<Target> waitingTargets = new LinkedHashSet<>();
-  private Map<Team, Target> targets = new LinkedHashMap<>();
+  private final BurstDetector bulkLoadBursts = new BurstDetector();
+  private final Group led = new Group(true);
+  private final Group followed = new Group(false);
   private @Nullable Visit visit;
-  private long lastCheckMillis;
-  private long totalChangeCount;
+  private long checkCount;
   private int remainingPacedBuilds;
   private int runningBuildCount;
-  private boolean isInReassignmentBurst;
   private boolean isTaskScheduled;
 
-  /** Few tablets need the older half of a feed, so it waits for the newer halves of all teams. */
-  private enum Stage {
-    STATES,
-    NEWER_BLOCKS,
-    ALL_BLOCKS
-  }
-
-  /** The builds that have yet to start for {@code target} to reach {@code stage}. */
+  /**
+   * The builds that have yet to start for {@code target}. Fewer tablets need the older half of its
+   * blocks, so a first visit leaves it out, and it waits for the newer halves of all teams.
+   */
   private record Visit(
-      Target target, long accessEpoch, Stage stage, Deque<SharedBuild<Payload>> builds) {}
+      Target target,
+      long accessEpoch,
+      long blockRevision,
+      boolean hasAllBlocks,
+      Deque<SharedBuild<Payload>> builds) {}
 
-  /** A team, and its access epochs at the last check and when it last reached each stage. */
+  /** A team, and its access epochs at the last check and when each kind of value was built. */
   private static final class Target {
+    final Group group;
     final PartitionReplica replica;
     final Partition state;
     final Team team;
+    final SealedBlocks blocks;
     long observedEpoch;
-    long statesEpoch = -1;
     long newerBlocksEpoch = -1;
     long blocksEpoch = -1;
+    long blockRevision;
     long completionMillis;
 
-    Target(PartitionReplica replica, Team team) {
+    Target(Group group, PartitionReplica replica, Team team) {
+      this.group = group;
       this.replica = replica;
       this.team = team;
       state = replica.getState();
+      blocks = team.getFeed().getSealedBlocks();
       observedEpoch = team.getAccessEpoch();
-    }
-
-    long countChanges() {
-      return team.getFeed().getHeadOffset() - team.getFeed().getHorizon();
     }
 
     boolean isPaced() {
       return team.hasOnlyPurgesAfter(blocksEpoch);
+    }
+  }
+
+  /** The teams of the replicas that lead, or of those that do not. */
+  private final class Group {
+    final boolean isLed;
+    final SequencedSet<Target> waitingTargets = new LinkedHashSet<>();
+    Map<Team, Target> targets = new LinkedHashMap<>();
+    long unreadBytes;
+    long lastCheckMillis;
+    boolean isInReassignmentBurst;
+
+    Group(boolean isLed) {
+      this.isLed = isLed;
+    }
+
+    void updateTargets() {
+      long nowMillis = loop.getMonotonicMillis();
+      Map<Team, Target> previous = targets;
+      targets = new LinkedHashMap<>();
+      int changedCount = 0;
+      for (PartitionReplica replica : replicas.values()) {
+        if (replica.isLeader() != isLed) {
+          continue;
+        }
+        for (Team team : replica.getState().getTeams()) {
+          Target target = previous.computeIfAbsent(team, _ -> new Target(this, replica, team));
+          targets.put(team, target);
+          changedCount += target.observedEpoch == team.getAccessEpoch() ? 0 : 1;
+          target.observedEpoch = team.getAccessEpoch();
+          if (target.observedEpoch != target.blocksEpoch
+              || target.blockRevision != target.blocks.getRevision()
+              || nowMillis - target.completionMillis > RECHECK_MILLIS) {
+            waitingTargets.add(target);
+          }
+        }
+      }
+      // A waiting target retains the whole state of its replica.
+      waitingTargets.removeIf(target -> !target.equals(targets.get(target.team)));
+      double elapsedSeconds = Math.min(1, (nowMillis - lastCheckMillis) / 1e3);
+      isInReassignmentBurst =
+          changedCount > 1 + BURST_TEAM_FRACTION_PER_SECOND * elapsedSeconds * targets.size();
+      lastCheckMillis = nowMillis;
+    }
+
+    void updateUnreadBytes() {
+      unreadBytes =
+          targets.values().stream().mapToLong(target -> target.blocks.estimateUnreadBytes()).sum();
     }
   }
 
@@ -117,52 +171,44 @@ public final class CacheWarmer {
   }
 
   public boolean isInReassignmentBurst() {
-    return isInReassignmentBurst;
+    return led.isInReassignmentBurst;
   }
 
   public void schedule() {
     loop.schedule(CHECK_INTERVAL_MILLIS, this::checkTeams);
   }
 
-  /** Runs also while builds do, so that it detects the end of a wave within one interval. */
+  /** Runs also while builds do, so that it detects the end of a burst within one interval. */
   private void checkTeams() {
     schedule();
-    updateTargets();
-    long nowMillis = loop.getMonotonicMillis();
-    int changedCount = 0;
-    for (Target target : targets.values()) {
-      changedCount += target.observedEpoch == target.team.getAccessEpoch() ? 0 : 1;
-      target.observedEpoch = target.team.getAccessEpoch();
+    led.updateTargets();
+    if (checkCount++ % CHECKS_PER_FULL_CHECK == 0) {
+      followed.updateTargets();
+      led.updateUnreadBytes();
+      followed.updateUnreadBytes();
     }
-    double elapsedSeconds = Math.min(1, (nowMillis - lastCheckMillis) / 1e3);
-    isInReassignmentBurst =
-        changedCount > 1 + BURST_TEAM_FRACTION_PER_SECOND * elapsedSeconds * targets.size();
-    lastCheckMillis = nowMillis;
+    bulkLoadBursts.recordInterval(
+        CHECK_INTERVAL_MILLIS, bulkLoad.isUnderBulkLoad(), loop.getBatchingMillis() > 0);
     remainingPacedBuilds = PACED_BUILDS_PER_CHECK;
-    for (Target target : targets.values()) {
-      if (target.observedEpoch != (isInReassignmentBurst ? target.statesEpoch : target.blocksEpoch)
-          || nowMillis - target.completionMillis > RECHECK_MILLIS) {
-        waitingTargets.add(target);
-      }
+    if (visit != null && !visit.target.group.isLed && selectGroup().isLed) {
+      followed.waitingTargets.addFirst(visit.target);
+      visit = null;
     }
     scheduleTask();
   }
 
-  private void updateTargets() {
-    Map<Team, Target> previous = targets;
-    targets = new LinkedHashMap<>();
-    for (PartitionReplica replica : replicas.values()) {
-      if (replica.isLeader()) {
-        for (Team team : replica.getState().getTeams()) {
-          targets.put(team, previous.computeIfAbsent(team, _ -> new Target(replica, team)));
-        }
-      }
-    }
-    totalChangeCount = targets.values().stream().mapToLong(Target::countChanges).sum();
+  /** Returns the group whose next team may be visited now. */
+  private Group selectGroup() {
+    return led.waitingTargets.isEmpty()
+            && !led.isInReassignmentBurst
+            && !followed.isInReassignmentBurst
+            && !bulkLoadBursts.isInBurst()
+        ? followed
+        : led;
   }
 
   private void scheduleTask() {
-    if (!isTaskScheduled && (visit != null || !waitingTargets.isEmpty())) {
+    if (!isTaskScheduled && (visit != null || !selectGroup().waitingTargets.isEmpty())) {
       isTaskScheduled = true;
       loop.executeBulk(this::runTask);
     }
@@ -177,6 +223,7 @@ public final class CacheWarmer {
       return;
     }
     for (int count = 0; count < MAX_TEAMS_PER_TASK; count++) {
+      SequencedSet<Target> waitingTargets = selectGroup().waitingTargets;
       if (visit == null && !waitingTargets.isEmpty()) {
         visit = createVisit(waitingTargets.removeFirst());
       }
@@ -189,30 +236,29 @@ public final class CacheWarmer {
   }
 
   private @Nullable Visit createVisit(Target target) {
-    Team team = target.team;
-    if (!target.equals(targets.get(team)) || !mayStartBuild(target)) {
+    if (!mayStartBuild(target)) {
       return null;
     }
-    Stage stage = Stage.ALL_BLOCKS;
-    if (isInReassignmentBurst) {
-      stage = Stage.STATES;
-    } else if (!target.isPaced() && target.newerBlocksEpoch != team.getAccessEpoch()) {
-      stage = Stage.NEWER_BLOCKS;
-    }
+    Team team = target.team;
     long budgetBytes = builds.getLongLivedBudgetBytes();
-    long stateBytes = (long) (budgetBytes * STATE_FRACTION / targets.size());
-    Deque<SharedBuild<Payload>> missing =
-        new ArrayDeque<>(
-            PagePlanner.listGainedStates(
-                team, isInReassignmentBurst ? target.statesEpoch : -1, stateBytes));
-    if (stage != Stage.STATES) {
-      double share = Math.min(1, target.countChanges() / (totalChangeCount + 1.0));
-      List<SharedBuild<Payload>> blocks =
-          team.getFeed().listSealedBlocks((long) (budgetBytes * (1 - STATE_FRACTION) * share));
-      missing.addAll(stage == Stage.ALL_BLOCKS ? blocks : blocks.subList(0, blocks.size() / 2));
+    Deque<SharedBuild<Payload>> missing = new ArrayDeque<>();
+    if (target.group.isLed) {
+      missing.addAll(
+          PagePlanner.listGainedStates(
+              team,
+              led.isInReassignmentBurst ? target.newerBlocksEpoch : -1,
+              (long) (budgetBytes * STATE_FRACTION / Math.max(1, led.targets.size()))));
     }
+    double groupBytes =
+        budgetBytes * (1 - STATE_FRACTION) - (target.group.isLed ? 0 : led.unreadBytes);
+    double share =
+        Math.min(1, target.blocks.estimateUnreadBytes() / (target.group.unreadBytes + 1.0));
+    List<SharedBuild<Payload>> blocks = target.blocks.listUnreadBlocks((long) (groupBytes * share));
+    boolean hasAllBlocks = target.isPaced() || target.newerBlocksEpoch == team.getAccessEpoch();
+    missing.addAll(hasAllBlocks ? blocks : blocks.subList(0, blocks.size() / 2));
     missing.removeIf(builds::isCurrent);
-    return new Visit(target, team.getAccessEpoch(), stage, missing);
+    return new Visit(
+        target, team.getAccessEpoch(), target.blocks.getRevision(), hasAllBlocks, missing);
   }
 
   private boolean mayStartBuild(Target target) {
@@ -223,12 +269,13 @@ public final class CacheWarmer {
   /** Returns false if {@code current} must continue when a running build ends. */
   private boolean startBuilds(Visit current) {
     Target target = current.target;
+    int maxBuildCount = target.group.isLed && !led.isInReassignmentBurst ? MAX_RUNNING_BUILDS : 1;
     while (!current.builds.isEmpty()) {
       // After another access change, the list can name a patient that has left.
       if (target.team.getAccessEpoch() != current.accessEpoch || !mayStartBuild(target)) {
         return true;
       }
-      if (runningBuildCount >= MAX_RUNNING_BUILDS) {
+      if (runningBuildCount >= maxBuildCount) {
         return false;
       }
       runningBuildCount++;
@@ -239,13 +286,13 @@ public final class CacheWarmer {
           _ -> finishBuild(),
           _ -> finishBuild());
     }
-    target.statesEpoch = current.accessEpoch;
+    target.newerBlocksEpoch = current.accessEpoch;
     target.completionMillis = loop.getMonotonicMillis();
-    if (current.stage == Stage.NEWER_BLOCKS) {
-      target.newerBlocksEpoch = current.accessEpoch;
-      waitingTargets.addLast(target);
-    } else if (current.stage == Stage.ALL_BLOCKS) {
+    if (current.hasAllBlocks) {
       target.blocksEpoch = current.accessEpoch;
+      target.blockRevision = current.blockRevision;
+    } else {
+      target.group.waitingTargets.addLast(target);
     }
     return true;
   }

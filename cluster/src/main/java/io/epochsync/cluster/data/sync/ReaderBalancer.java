@@ -11,6 +11,7 @@ import io.epochsync.consensus.PeerRpc;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.model.PartitionTable;
+import io.epochsync.core.team.SharedBuild;
 import io.epochsync.core.team.Team;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ErrorCode;
@@ -278,11 +279,7 @@ public final class ReaderBalancer {
     }
     // Every long pull needs the newest block.
     Team team = replica.getState().findTeam(teamName);
-    return team != null
-            && team.getFeed().listSealedBlocks(Long.MAX_VALUE).stream()
-                .limit(1)
-                .anyMatch(builds::isCurrent)
-        ? Affinity.BUILT_BY_LEADER
-        : Affinity.UNBUILT;
+    SharedBuild<?> block = team == null ? null : team.getFeed().getSealedBlocks().findNewestBlock();
+    return block != null && builds.isCurrent(block) ? Affinity.BUILT_BY_LEADER : Affinity.UNBUILT;
   }
 }
