@@ -34,4 +34,5 @@ export type {
 export type { Operation, Records } from './protocol/operations.js';
 export { openIndexedDbStore } from './store/indexeddb-store.js';
 export type { BootTime, Store, WriteBatch } from './store/store.js';
+export type { TeamStatus } from './sync/pull-state.js';
 export { SyncClient } from './sync-client.js';

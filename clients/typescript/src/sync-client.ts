@@ -10,10 +10,11 @@ import type { LocalState } from './local/local-state.js';
 import type { PatientView } from './local/patient-views.js';
 import type { QueuedMutation } from './local/upload-queue.js';
 import { WITHDRAWAL_REFUSED } from './local/write-tracker.js';
-import { checkIdentifier } from './protocol/limits.js';
+import { checkIdentifier, MAX_PRIORITY_PATIENTS } from './protocol/limits.js';
 import { validateEdit } from './protocol/mutation.js';
 import type { AwaitingWrite, Edit, ValidEdit } from './protocol/mutation.js';
 import { Semaphore } from './semaphore.js';
+import type { TeamStatus } from './sync/pull-state.js';
 import { SyncContext } from './sync/sync-context.js';
 import { SyncSession } from './sync/sync-session.js';
 import { TaskRunner } from './sync/task-runner.js';
@@ -106,9 +107,13 @@ export class SyncClient {
       signal?.addEventListener('abort', abortSession);
       try {
         await this.updateFollowingSession();
+        this.context.listPullStates().forEach((pull) => pull.recordSyncStart());
         await session.syncOnce();
         await this.database.completeErasure();
         this.database.recordSyncSuccess();
+      } catch (error) {
+        this.context.listPullStates().forEach((pull) => pull.recordSyncFailure());
+        throw error;
       } finally {
         signal?.removeEventListener('abort', abortSession);
         await session.stop();
@@ -121,6 +126,9 @@ export class SyncClient {
   /** Syncs continuously: pushes each write at once and streams or polls each team. */
   startFollowing(): void {
     this.checkOpen();
+    if (!this.shouldFollow && !this.syncSession) {
+      this.context.listPullStates().forEach((pull) => pull.priorityRound.restart());
+    }
     this.shouldFollow = true;
     void this.updateFollowingSession();
   }
@@ -129,6 +137,32 @@ export class SyncClient {
   stopFollowing(): Promise<void> {
     this.shouldFollow = false;
     return this.updateFollowingSession();
+  }
+
+  /**
+   * Makes each sync and each reconnection bring up to 64 `patients` up to date before the others, in
+   * this order. It also affects a running catch-up. The list is not stored, and a wipe clears it.
+   */
+  setPriorityPatients(patients: readonly string[]): void {
+    this.checkOpen();
+    if (!Array.isArray(patients)) {
+      throw new TypeError('patients must be an array of patient IDs');
+    }
+    const distinct = [...new Set<string>(patients)];
+    if (distinct.length > MAX_PRIORITY_PATIENTS) {
+      throw new TypeError(
+        `patients has ${distinct.length} IDs, expected at most ${MAX_PRIORITY_PATIENTS}`,
+      );
+    }
+    distinct.forEach((patient) => checkIdentifier('patient', patient));
+    this.context.setPriorityPatients(distinct);
+  }
+
+  /** Returns the freshness and the progress of `team`, which need not be stored yet. */
+  async getTeamStatus(team: string): Promise<TeamStatus> {
+    checkIdentifier('team', team);
+    const stored = await this.runAsOwner('read', (state) => state.readTeamStatus(team));
+    return this.context.getTeamState(team).pull.createStatus(stored);
   }
 
   /**

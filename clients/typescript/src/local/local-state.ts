@@ -8,7 +8,7 @@ import { WriteBatch } from '../store/store.js';
 import type { Store } from '../store/store.js';
 import { DeviceRecord } from './device-record.js';
 import { OfflineClock, parseClockRow } from './offline-clock.js';
-import type { ClockPolicy, ClockRow } from './offline-clock.js';
+import type { ClockPolicy, ClockRow, RequestTime } from './offline-clock.js';
 import { applyPage, applyRemovals } from './page-applier.js';
 import type { PageOutcome } from './page-applier.js';
 import { PatientViews } from './patient-views.js';
@@ -29,6 +29,19 @@ const MAX_SYNC_AGE_MILLIS = 10_000;
 /** The clock policy and the conflict policies. */
 export interface LocalPolicy extends ClockPolicy {
   readonly conflictRules?: ConflictRules;
+}
+
+/** The part of a `TeamStatus` that the stored pages decide. */
+export interface StoredTeamStatus {
+  /**
+   * The device has every write that was acknowledged before this time on its own clock. It is undefined
+   * until the first sync or a resync of the team ends, and while the team is hidden.
+   */
+  readonly syncedAt: Date | undefined;
+  /** Whether the latest page was the last one, and nothing has failed since. */
+  readonly isCurrent: boolean;
+  /** The patients of which the device has this team's copy. */
+  readonly storedPatientCount: number;
 }
 
 /**
@@ -170,6 +183,16 @@ export class LocalState {
     );
   }
 
+  readTeamStatus(teamId: string): StoredTeamStatus {
+    const team = this.listVisibleTeams().find(({ id }) => id === teamId);
+    const syncedMillis = team?.header.syncedMillis;
+    return {
+      syncedAt: syncedMillis === undefined ? undefined : new Date(syncedMillis),
+      isCurrent: team?.isCurrent === true,
+      storedPatientCount: team?.copy.size ?? 0,
+    };
+  }
+
   readPatient(patient: string): Promise<PatientView | undefined> {
     return this.views.readPatient(patient, this.listVisibleTeams());
   }
@@ -207,16 +230,16 @@ export class LocalState {
     }
   }
 
-  /**
-   * Applies `page`, which can have waited in a buffer for any time.
-   *
-   * @param requestMillis the time of `clock` at its request, after which the server sent it
-   */
+  readRequestTime(): RequestTime {
+    return { offlineMillis: this.clock.getTimeMillis(), wallMillis: this.policy.getNowMillis() };
+  }
+
+  /** Applies `page`, which can have waited in a buffer for any time. */
   applyPage(
     team: string,
     answeredCursor: string | null,
     page: Page,
-    requestMillis: number,
+    requestTime: RequestTime,
   ): PageOutcome {
     const wasResyncing = this.replica.teams.get(team)?.header.isResyncing === true;
     if (answeredCursor === this.replica.getCursor(team)) {
@@ -227,7 +250,7 @@ export class LocalState {
     const resyncedPatients = page.events.some(isTeamResync)
       ? this.listPatientsWithWrites(team)
       : [];
-    const outcome = applyPage(this.replica, team, answeredCursor, page, requestMillis);
+    const outcome = applyPage(this.replica, team, answeredCursor, page, requestTime);
     if (outcome.type === 'stale') {
       return outcome;
     }

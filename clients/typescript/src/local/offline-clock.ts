@@ -13,6 +13,13 @@ const MAX_SAVE_INTERVAL_MILLIS = 10 * 60_000;
 const MAX_STREAM_AGE_MILLIS = 15 * 60_000;
 const HEARTBEAT_INTERVAL_MILLIS = 15_000;
 
+/** When a pull was sent. The server sent each of its pages later. */
+export interface RequestTime {
+  /** The time of the `OfflineClock`. */
+  readonly offlineMillis: number;
+  readonly wallMillis: number;
+}
+
 /** The clocks, and the age at which a team stops being shown. */
 export interface ClockPolicy {
   readonly getNowMillis: () => number;

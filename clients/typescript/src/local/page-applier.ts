@@ -3,6 +3,7 @@ import { GapError } from '../errors.js';
 import { hasAllRemovals, isTeamResync } from '../protocol/events.js';
 import type { ChangeEvent, Notice, Page, StateEvent } from '../protocol/events.js';
 import { EncodedOperations } from '../protocol/operations.js';
+import type { RequestTime } from './offline-clock.js';
 import type { Replica, TeamReplica } from './replica.js';
 
 /**
@@ -15,7 +16,7 @@ export type PageOutcome =
   | { readonly type: 'gap'; readonly notices: readonly Notice[]; readonly error: GapError };
 
 /**
- * Applies `page` and stores its cursor. A copy's version advances by exactly one for each change,
+ * Applies `page` and stores its cursor. A copy's version never decreases and advances by exactly one for each change,
  * nothing is applied past a gap, and data of a purged patient or record is never stored again.
  *
  * @param answeredCursor the cursor of the request, or of the previous page of the same stream
@@ -25,13 +26,14 @@ export function applyPage(
   teamId: string,
   answeredCursor: string | null,
   page: Page,
-  requestMillis: number,
+  requestTime: RequestTime,
 ): PageOutcome {
   const notices: Notice[] = [];
   if (answeredCursor !== replica.getCursor(teamId)) {
     return { type: 'stale', notices };
   }
   const team = replica.getOrCreateTeam(teamId);
+  team.isCurrent = false;
   const lostRemoval = updateEarlyRemovals(replica, team, page);
   const recordGap = (patient: string, detail: string): PageOutcome => {
     replica.updateTeam(team, {
@@ -48,6 +50,10 @@ export function applyPage(
       if (!replica.teams.has(teamId)) {
         return { type: 'team_removed', notices };
       }
+    } else if (event.type === 'priority') {
+      for (const patient of lostRemoval === undefined ? event.current : []) {
+        replica.markPatientCurrent(team, patient, requestTime.wallMillis);
+      }
     } else if (lostRemoval === undefined && !replica.isPatientPurged(event.patient)) {
       const gap =
         event.type === 'change'
@@ -63,10 +69,15 @@ export function applyPage(
   }
   replica.updateTeam(team, {
     cursor: page.cursor,
-    lastSyncMillis: hasAllRemovals(page) ? requestMillis : team.header.lastSyncMillis,
+    lastSyncMillis: hasAllRemovals(page) ? requestTime.offlineMillis : team.header.lastSyncMillis,
+    syncedMillis: page.hasMore ? team.header.syncedMillis : requestTime.wallMillis,
     isResyncing: team.header.isResyncing && page.hasMore,
     awaitedPatients: page.hasMore ? team.header.awaitedPatients : undefined,
   });
+  if (!page.hasMore) {
+    team.isCurrent = true;
+    team.syncedMillisByPatient.clear();
+  }
   return { type: 'applied', notices };
 }
 
@@ -131,7 +142,12 @@ function applyNotice(replica: Replica, team: TeamReplica, notice: Notice): void 
     // After a resync of scope patient, the state that follows replaces the copy.
     if (notice.scope === 'team') {
       replica.removeAllPatients(team);
-      replica.updateTeam(team, { cursor: null, isResyncing: true, awaitedPatients: undefined });
+      replica.updateTeam(team, {
+        cursor: null,
+        isResyncing: true,
+        awaitedPatients: undefined,
+        syncedMillis: undefined,
+      });
     } else if (notice.scope === 'changed_patients') {
       replica.removePartialStates(team);
     }
@@ -180,7 +196,10 @@ function applyState(replica: Replica, team: TeamReplica, state: StateEvent): str
     partial,
     excludePurgedRecords(replica, patient, state.records),
   );
-  if (state.last) {
+  if (state.last && version < (team.copy.get(patient)?.header.version ?? 0)) {
+    // A priority page has delivered a newer state than the one that a scan or a gain shares.
+    replica.discardState(team, patient);
+  } else if (state.last) {
     replica.completeState(team, patient, partial, state.first ? version : state.throughVersion);
   }
   return undefined;

@@ -25,6 +25,11 @@ export interface PatientView {
   /** The number of mutations in `records` that the server has not answered. */
   readonly pendingMutationCount: number;
   readonly records: Records;
+  /**
+   * The view has every write that was acknowledged before this time on the device's clock. It is
+   * undefined until a pull has made the patient or one of its teams current.
+   */
+  readonly syncedAt: Date | undefined;
 }
 
 type TeamCopy = ReturnType<Replica['findNewestCopy']>;
@@ -86,6 +91,7 @@ export class PatientViews {
       isExact: version >= throughVersion,
       pendingMutationCount,
       records,
+      syncedAt: findSyncTime(patient, teams),
     };
   }
 
@@ -208,4 +214,11 @@ export class PatientViews {
     }
     return { records, shown, pendingMutationCount };
   }
+}
+
+function findSyncTime(patient: string, teams: readonly TeamReplica[]): Date | undefined {
+  const times = teams
+    .filter(({ copy }) => copy.has(patient))
+    .flatMap((team) => team.syncedMillisByPatient.get(patient) ?? team.header.syncedMillis ?? []);
+  return times.length > 0 ? new Date(Math.max(...times)) : undefined;
 }

@@ -13,6 +13,8 @@ interface TeamHeader {
   gapCursor?: string | null;
   /** The offline clock's time at the last request that returned every removal of the team, or 0. */
   lastSyncMillis: number;
+  /** The wall-clock time of the last request that made the team current. */
+  syncedMillis?: number | undefined;
   /** Whether a resync has deleted the team's patients and has not reached its last page. */
   isResyncing: boolean;
   /** The patients with writes that this resync can still bring back. */
@@ -25,6 +27,10 @@ interface TeamHeader {
 export interface TeamReplica extends Record<CopyKind, Map<string, PatientCopy>> {
   readonly id: string;
   readonly header: TeamHeader;
+  /** Whether the latest page was the last one. It is not stored. */
+  isCurrent: boolean;
+  /** As `header.syncedMillis`, for the priority patients that have been current since. It is not stored. */
+  readonly syncedMillisByPatient: Map<string, number>;
 }
 
 /**
@@ -92,6 +98,8 @@ export class Replica {
       team = {
         id,
         header: { cursor: null, lastSyncMillis: 0, isResyncing: false },
+        isCurrent: false,
+        syncedMillisByPatient: new Map(),
         copy: new Map(),
         partial: new Map(),
       };
@@ -140,6 +148,7 @@ export class Replica {
   removePatient(team: TeamReplica, patient: string): void {
     const copy = team.copy.get(patient);
     const minVersion = copy?.getMinVersion() ?? 0;
+    team.syncedMillisByPatient.delete(patient);
     COPY_KINDS.forEach((kind) => {
       this.eraseCopy(team, kind, patient);
     });
@@ -276,6 +285,17 @@ export class Replica {
   ): void {
     partial.append(records, 'baseBytes');
     this.markDirty(team, 'partial', patient, partial);
+  }
+
+  /** Drops the partial state, and keeps the team's copy of the patient. */
+  discardState(team: TeamReplica, patient: string): void {
+    this.deleteCopy(team, 'partial', patient);
+  }
+
+  /** Records that a request at `wallMillis` has made the team's copy of `patient` current. */
+  markPatientCurrent(team: TeamReplica, patient: string, wallMillis: number): void {
+    team.syncedMillisByPatient.set(patient, wallMillis);
+    this.changedPatients.add(patient);
   }
 
   /** Replaces the team's copy of the patient with `partial`. */

@@ -71,7 +71,16 @@ export interface ChangeEvent {
   readonly operations: EncodedOperations;
 }
 
-export type PageEvent = Notice | StateEvent | ChangeEvent;
+/** Ends a page of priority patients. The client asks again for the IDs that are in neither list. */
+export interface PriorityEvent {
+  readonly type: 'priority';
+  /** The patients of which the client now has every write that was acknowledged before its request. */
+  readonly current: readonly string[];
+  /** The patients that only an ordinary pull can deliver, or that the team lacks. */
+  readonly skipped: readonly string[];
+}
+
+export type PageEvent = Notice | StateEvent | ChangeEvent | PriorityEvent;
 
 /** The unit that a client applies in one transaction. */
 export interface Page {

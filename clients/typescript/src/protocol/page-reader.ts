@@ -2,7 +2,7 @@ import { MalformedDataError } from '../errors.js';
 import { BLOCK_FORMAT_VERSION, readChanges } from './block.js';
 import { ByteReader } from './bytes.js';
 import { REMOVE_REASONS, RESYNC_REASONS } from './events.js';
-import type { ChangeEvent, Notice, Page, PageEvent, StateEvent } from './events.js';
+import type { ChangeEvent, Notice, Page, PageEvent, PriorityEvent, StateEvent } from './events.js';
 import { MAX_CHANGES_PER_BLOCK, MAX_FRAME_BYTES } from './limits.js';
 import { EncodedOperations } from './operations.js';
 import { decompressFrames, initializeZstd } from './zstd.js';
@@ -16,7 +16,13 @@ const HEADER_BYTES = 13;
 const MIN_RATE_SAMPLE_FRACTION = 0.2;
 // The order of the elements of both arrays is part of the binary format.
 const FRAME_TYPES = ['notices', 'state', 'changes', 'page_end'] as const;
-const NOTICE_TAGS = ['remove_team', 'remove_patient', 'remove_record', 'resync'] as const;
+const NOTICE_TAGS = [
+  'remove_team',
+  'remove_patient',
+  'remove_record',
+  'resync',
+  'priority',
+] as const;
 
 interface FrameHeader {
   readonly type: (typeof FRAME_TYPES)[number];
@@ -128,7 +134,7 @@ function readEvents(header: FrameHeader, reader: ByteReader): PageEvent[] {
     : readBlock(reader, header.fromOffset);
 }
 
-function readNotice(reader: ByteReader): Notice {
+function readNotice(reader: ByteReader): Notice | PriorityEvent {
   switch (reader.readElement(NOTICE_TAGS)) {
     case 'remove_team':
       return { type: 'remove', scope: 'team', reason: reader.readElement(REMOVE_REASONS) };
@@ -146,6 +152,12 @@ function readNotice(reader: ByteReader): Notice {
         patient: reader.readString(),
         record: reader.readString(),
         reason: 'purged',
+      };
+    case 'priority':
+      return {
+        type: 'priority',
+        current: reader.readList(() => reader.readString()),
+        skipped: reader.readList(() => reader.readString()),
       };
     case 'resync': {
       const reason = reader.readElement(RESYNC_REASONS);

@@ -22,9 +22,9 @@ export async function pullRemovals(
   baseUrl?: string,
 ): Promise<void> {
   for (let previousCursor; ;) {
-    const { cursor, requestMillis, user, device } = await attempt.database.read((state) => ({
+    const { cursor, requestTime, user, device } = await attempt.database.read((state) => ({
       cursor: state.replica.getCursor(team),
-      requestMillis: state.clock.getTimeMillis(),
+      requestTime: state.readRequestTime(),
       ...state.device.owner,
     }));
     if (cursor === null || cursor === previousCursor || !user || !device) {
@@ -32,7 +32,7 @@ export async function pullRemovals(
     }
     const pullAfter = (start: string): AsyncGenerator<Page[]> =>
       readRemovalPage(attempt, team, start, { user, device }, baseUrl);
-    const writer = new PageWriter(attempt, team, cursor, requestMillis, []);
+    const writer = new PageWriter(attempt, team, cursor, requestTime, []);
     for await (const results of writer.storeBatches(pullAfter(cursor), pullAfter)) {
       if (
         !mayHaveToken &&

@@ -1,6 +1,7 @@
 import { StoreError } from '../errors.js';
 import type { DeferrableAction } from '../local/local-database.js';
 import type { LocalState } from '../local/local-state.js';
+import type { RequestTime } from '../local/offline-clock.js';
 import type { PageOutcome } from '../local/page-applier.js';
 import type { QueuedMutation } from '../local/upload-queue.js';
 import { hasAllRemovals, isRemoval } from '../protocol/events.js';
@@ -20,7 +21,6 @@ export class PageWriter {
 
   /**
    * @param cursor the cursor of the request, and then of the last stored page
-   * @param requestMillis the offline clock's time before the request
    * @param appliedMutations the writes that were acknowledged before the request
    * @param minVersions the copies of `team` that were outdated before the request
    */
@@ -28,7 +28,7 @@ export class PageWriter {
     private readonly attempt: Pick<Attempt, 'database' | 'listeners'>,
     private readonly team: string,
     public cursor: string | null,
-    readonly requestMillis: number,
+    readonly requestTime: RequestTime,
     private appliedMutations: readonly QueuedMutation[],
     private readonly minVersions: ReadonlyMap<string, number> = new Map(),
   ) {
@@ -107,7 +107,7 @@ export class PageWriter {
       // A wiped store has the same cursor as a first pull.
       const outcome: PageOutcome =
         this.resumeCount === this.attempt.database.resumeCount
-          ? state.applyPage(this.team, cursor, page, this.requestMillis)
+          ? state.applyPage(this.team, cursor, page, this.requestTime)
           : { type: 'stale', notices: [] };
       results.push({ page, outcome });
       if (outcome.type !== 'applied') {
@@ -125,7 +125,7 @@ export class PageWriter {
   private createRemovalAction(pages: readonly Page[]): DeferrableAction {
     const { team, cursor } = this;
     const notices = pages.flatMap(({ events }) => events.filter(isRemoval));
-    const completeMillis = pages.some(hasAllRemovals) ? this.requestMillis : 0;
+    const completeMillis = pages.some(hasAllRemovals) ? this.requestTime.offlineMillis : 0;
     return (state) => state.applyRemovals(team, cursor, notices, completeMillis);
   }
 }

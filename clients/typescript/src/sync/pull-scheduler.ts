@@ -71,6 +71,9 @@ export class PullScheduler {
           (await this.pullOnDedicatedConnection(attempt, team)) ??
           (await this.pullInTurn(attempt, team, runner)),
       );
+      if (outcome === 'removed') {
+        this.context.getTeamState(team).pull.clearBacklog();
+      }
       if (outcome === 'removed' || (outcome === 'current' && !this.isFollowing)) {
         this.teams.delete(team);
         return 'finished';

@@ -1,5 +1,4 @@
-import { ApiError, canDependOnToken, NetworkError, StoreError } from '../errors.js';
-import type { SyncProgress } from '../listeners.js';
+import { ApiError, canDependOnToken, GapError, NetworkError, StoreError } from '../errors.js';
 import { hasAllRemovals } from '../protocol/events.js';
 import type { Page } from '../protocol/events.js';
 import { SlowPageError } from '../protocol/page-reader.js';
@@ -8,9 +7,9 @@ import { pullRemovals } from './cursor-authentication.js';
 import { canBeHiddenRefusal } from './fetch-support.js';
 import { LatePage } from './late-page.js';
 import { PageWriter } from './page-writer.js';
-import { SizeLimit, SLOW_LINK_PAGE_BYTES } from './size-limit.js';
+import type { PullState } from './pull-state.js';
+import { SLOW_LINK_PAGE_BYTES } from './size-limit.js';
 
-const MIN_SHRUNK_PAGE_BYTES = 4 << 10;
 /** Enough for the largest record at 20 kbit/s. */
 const MAX_DOWNLOAD_MILLIS = 30 * 60_000;
 
@@ -36,51 +35,8 @@ export interface PullRequest {
 /** `backlog` means that `shouldStop` ended the pull, and `incomplete` that it must be repeated. */
 export type PullOutcome = 'current' | 'removed' | 'backlog' | 'incomplete';
 
-/** What the pulls of one team share. */
-export class PullState {
-  /** Whether the team had a gap and has not been current since. */
-  isRepairing = false;
-  /** Whether the server may list this store as having a copy of the team. */
-  isRegistered = false;
-  /** What the team has received since it was last current. */
-  private counters = { stateCount: 0, changeCount: 0, byteCount: 0 };
-
-  readonly pageSize: SizeLimit;
-  /** Added to a pull's timeout, because a page has at least one change and not every `fetch` reports progress. */
-  downloadMillis = 0;
-  /** It outlasts a failed or aborted pull, so that it is not downloaded twice. */
-  latePage: LatePage | undefined;
-  /** From a late page to the head, pages are pulled singly, for the same reason. */
-  needsSinglePages = false;
-
-  constructor(maxPageBytes: number) {
-    this.pageSize = new SizeLimit(MIN_SHRUNK_PAGE_BYTES, maxPageBytes);
-  }
-
-  /** Counts the applied `page`, and returns the progress with it. */
-  recordPage({ events, byteCount, hasMore }: Page): Omit<SyncProgress, 'team'> {
-    const { counters } = this;
-    counters.byteCount += byteCount;
-    for (const event of events) {
-      if (event.type === 'change') {
-        counters.changeCount++;
-      } else if (event.type === 'state' && event.last) {
-        counters.stateCount++;
-      }
-    }
-    if (!hasMore) {
-      this.isRepairing = false;
-      this.counters = { stateCount: 0, changeCount: 0, byteCount: 0 };
-      this.pageSize.grow();
-      this.downloadMillis = 0;
-      this.needsSinglePages = false;
-    }
-    return { ...counters, isCurrent: !hasMore };
-  }
-}
-
 /**
- * Makes one request for the pages after the team's stored cursor, and applies them. A `LatePage` ends
+ * Makes one request for the pages after the team's stored cursor, or for its priority patients, and applies them. A `LatePage` ends
  * its response, and needs a second request.
  */
 export async function pullTeam(
@@ -90,14 +46,14 @@ export async function pullTeam(
 ): Promise<PullOutcome> {
   const { database, listeners, transport, route } = attempt;
   const newWriter = await database.read(
-    ({ replica, queue, clock }) =>
+    (state) =>
       new PageWriter(
         attempt,
         team,
-        replica.getCursor(team),
-        clock.getTimeMillis(),
-        queue.listApplied(),
-        replica.listOutdatedCopies(team),
+        state.replica.getCursor(team),
+        state.readRequestTime(),
+        state.queue.listApplied(),
+        state.replica.listOutdatedCopies(team),
       ),
   );
   if (!pull.latePage?.canConfirm(newWriter.cursor)) {
@@ -111,12 +67,16 @@ export async function pullTeam(
     (await database.isErasurePending()) ||
     (requestCursor === null && (await database.read(({ replica }) => replica.teams.has(team))));
   pull.isRegistered = true;
+  const store = await database.read(({ device }) => device.storeId);
+  const priorityPatients = pull.latePage ? [] : pull.priorityRound.startRequest();
+  const isPriority = priorityPatients.length > 0;
   const request = {
     cursor: requestCursor,
-    store: await database.read(({ device }) => device.storeId),
+    store,
     isErasurePending,
-    maxBytes: Math.min(maxBytes, pull.pageSize.byteCount),
-    follow: follow && !pull.needsSinglePages,
+    // The page of a probe would be too small for most patients.
+    maxBytes: Math.min(isPriority ? Infinity : maxBytes, pull.pageSize.byteCount),
+    follow: follow && !pull.needsSinglePages && !isPriority,
     ...(pull.needsSinglePages && { isSinglePage: true }),
   };
   let hasUnconfirmedPurge = false;
@@ -124,15 +84,23 @@ export async function pullTeam(
   let lastPage: Page | undefined;
   const baseUrl = route.selectBaseUrl();
   const downloadMillis = isProbe ? 0 : pull.downloadMillis;
+  const controller = new AbortController();
+  const interruption = { isRequested: false };
+  pull.interruptBacklog = (): void => {
+    if (!isPriority && lastPage?.hasMore !== false) {
+      interruption.isRequested = true;
+      controller.abort();
+    }
+  };
 
   async function* pullConfirmedBatches(): AsyncGenerator<Page[]> {
     if (pull.latePage) {
       yield* pull.latePage.confirm(attempt, team, false);
       return;
     }
-    const controller = new AbortController();
     const startMillis = performance.now();
-    const batches = transport.pull(baseUrl, team, request, undefined, downloadMillis, controller);
+    const body = isPriority ? { ...request, priorityPatients } : request;
+    const batches = transport.pull(baseUrl, team, body, undefined, downloadMillis, controller);
     for await (const pages of batches) {
       const index = pages.findIndex(({ isLate }) => isLate);
       // Each single page costs round trips, so their size does not wait for the head to recover.
@@ -194,7 +162,9 @@ export async function pullTeam(
             (isErasurePending && !(await database.isErasurePending())) ||
             (isHeartbeat && (await isMissingChanges(attempt, team))) ||
             (hasReachedHead &&
-              (await database.read(({ clock }) => clock.isStreamRenewalDue(writer.requestMillis))))
+              (await database.read(({ clock }) =>
+                clock.isStreamRenewalDue(writer.requestTime.offlineMillis),
+              )))
           ) {
             return 'incomplete';
           }
@@ -205,13 +175,17 @@ export async function pullTeam(
         return 'backlog';
       }
     }
-    if (writer.cursor === requestCursor && !pull.latePage) {
+    const hasPriorityEvent = lastPage?.events.some(({ type }) => type === 'priority');
+    if (writer.cursor === requestCursor && !pull.latePage && !hasPriorityEvent) {
       throw new NetworkError(`pull of team ${team} ended without progress`, {
         isResponseTruncated: true,
       });
     }
     return 'incomplete';
   } catch (error) {
+    if (interruption.isRequested && !(error instanceof StoreError || error instanceof GapError)) {
+      return 'incomplete';
+    }
     if (error instanceof SlowPageError) {
       pull.pageSize.shrinkTo(SLOW_LINK_PAGE_BYTES);
       return 'incomplete';
@@ -228,6 +202,9 @@ export async function pullTeam(
       await writer.storeBatches([[NOT_A_MEMBER_PAGE]]).next();
       pull.isRegistered = isErasurePending;
       return isErasurePending ? await getRemovalOutcome(attempt) : 'removed';
+    }
+    if (!transport.isAborted() && !(error instanceof ApiError && error.status === 421)) {
+      pull.recordFailure();
     }
     const isRefused = canDependOnToken(error);
     if ((isRefused || canBeHiddenRefusal(error)) && requestCursor !== null) {
@@ -254,6 +231,7 @@ export async function pullTeam(
     }
     throw error;
   } finally {
+    pull.interruptBacklog = undefined;
     if (!pull.latePage?.canConfirm(writer.cursor)) {
       pull.latePage = undefined;
     }

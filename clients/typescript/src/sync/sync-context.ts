@@ -2,7 +2,7 @@ import type { ClientConfig } from '../config.js';
 import type { Listeners } from '../listeners.js';
 import type { LocalDatabase } from '../local/local-database.js';
 import { hasBodyStream } from './fetch-support.js';
-import { PullState } from './puller.js';
+import { PullState } from './pull-state.js';
 import { PushState } from './pusher.js';
 import { RequestOrder } from './request-order.js';
 import { createStatusSizeLimit } from './status-check.js';
@@ -29,6 +29,9 @@ export class SyncContext {
   /** Whether `fetch` streams. Each response corrects it, because an application can replace `fetch`. */
   hasStreamingFetch = hasBodyStream(Response.prototype);
   private readonly teamStates = new Map<string | undefined, TeamState>();
+  private priorityPatients: readonly string[] = [];
+  /** A node without the capability refuses a pull that has priority patients. */
+  private acceptsPriorityPatients = false;
 
   constructor(
     readonly config: ClientConfig,
@@ -65,13 +68,36 @@ export class SyncContext {
     );
   }
 
+  setPriorityPatients(patients: readonly string[]): void {
+    this.priorityPatients = patients;
+    this.listPullStates().forEach((pull) => this.updatePriorityPatients(pull));
+  }
+
+  /** Takes the `capabilities` of a team list. */
+  setCapabilities(capabilities: readonly unknown[]): void {
+    this.acceptsPriorityPatients = capabilities.includes('priorityPatients');
+    this.setPriorityPatients(this.priorityPatients);
+  }
+
+  listPullStates(): PullState[] {
+    return Array.from(this.teamStates.values(), ({ pull }) => pull);
+  }
+
   getTeamState(team: string | undefined): TeamState {
-    const state = this.teamStates.get(team) ?? {
-      pull: new PullState(this.config.maxPageBytes),
-      push: new PushState(),
-      largePush: new PushState(),
-    };
-    this.teamStates.set(team, state);
+    let state = this.teamStates.get(team);
+    if (!state) {
+      state = {
+        pull: new PullState(this.config.maxPageBytes),
+        push: new PushState(),
+        largePush: new PushState(),
+      };
+      this.updatePriorityPatients(state.pull);
+      this.teamStates.set(team, state);
+    }
     return state;
+  }
+
+  private updatePriorityPatients(pull: PullState): void {
+    pull.setPriorityPatients(this.acceptsPriorityPatients ? this.priorityPatients : []);
   }
 }

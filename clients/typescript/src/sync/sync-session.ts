@@ -69,7 +69,9 @@ export class SyncSession {
         return 'finished';
       }
       try {
-        this.context.topology.updateTeams(await transport.listTeams(route.selectBaseUrl()));
+        const { routes, capabilities } = await transport.listTeams(route.selectBaseUrl());
+        this.context.topology.updateTeams(routes);
+        this.context.setCapabilities(capabilities);
         route.recordProgress();
       } finally {
         // The list names the leaders, but removals get through without it, even after a 401.

@@ -23,6 +23,7 @@ import type { TeamRoute } from './topology.js';
 /** The value of the header `Epochsync-Client`. Its version is that of package.json. */
 const CLIENT_NAME = 'typescript/0.5.0';
 const HISTORY_HEADER = 'Epochsync-History';
+const BACKLOG_HEADER = 'Epochsync-Backlog';
 const JSON_MEDIA_TYPE = 'application/json';
 /** Counted in pages of the requested size. */
 const MAX_PAGES_PER_BATCH = 4;
@@ -36,6 +37,7 @@ interface PullBody extends Partial<Identity> {
   readonly store?: string | undefined;
   readonly isErasurePending?: boolean;
   readonly isSinglePage?: boolean;
+  readonly priorityPatients?: readonly string[];
 }
 
 interface ApiRequest {
@@ -53,6 +55,8 @@ interface ApiRequest {
   readonly follow?: boolean;
   /** Is called just before `fetch`. */
   readonly onSend?: () => void;
+  /** Is called with the headers of a 200 response, before its body. */
+  readonly onHeaders?: (headers: Headers) => void;
 }
 
 /** Makes single attempts at the tablet API's requests, until `signal` aborts. */
@@ -73,12 +77,15 @@ export class Transport {
     });
   }
 
-  async listTeams(baseUrl: string): Promise<TeamRoute[]> {
-    const teams = await readObjects(this.send({ baseUrl, path: 'teams' }), 'teams');
-    return teams.map(({ team, replicas }) => ({
+  async listTeams(baseUrl: string): Promise<{ routes: TeamRoute[]; capabilities: unknown[] }> {
+    const text = await readText(this.send({ baseUrl, path: 'teams' }));
+    const routes = parseObjects(text, 'teams').map(({ team, replicas }) => ({
       team: String(team),
       replicas: filterReplicas(baseUrl, replicas),
     }));
+    // Release 0.4.0 names no capabilities.
+    const { capabilities } = parseObject(text);
+    return { routes, capabilities: Array.isArray(capabilities) ? capabilities : [] };
   }
 
   async push(
@@ -191,6 +198,8 @@ export class Transport {
         onSend: () => {
           getElapsedMillis = startStopwatch();
         },
+        onHeaders: (headers) =>
+          this.context.getTeamState(team).pull.recordBacklog(headers.get(BACKLOG_HEADER)),
       },
       controller,
     );
@@ -278,6 +287,7 @@ export class Transport {
       uploadMillis = 0,
       follow,
       onSend,
+      onHeaders,
     }: ApiRequest,
     controller = new AbortController(),
   ): AsyncGenerator<Uint8Array> {
@@ -368,6 +378,7 @@ export class Transport {
         );
       }
       this.isTokenRefused &&= token === null;
+      onHeaders?.(response.headers);
       yield* readChunks();
     } catch (error) {
       this.context.isConnected &&= !(error instanceof NetworkError);

@@ -168,7 +168,7 @@ class FixtureRunner {
     yield [
       (
         await this.database.transact((state) =>
-          state.applyPage(team, answers, page, state.clock.getTimeMillis()),
+          state.applyPage(team, answers, page, state.readRequestTime()),
         )
       ).type,
       outcome,
@@ -248,6 +248,7 @@ class FixtureRunner {
     patients = {},
     heldWrites = {},
     storedTexts = {},
+    syncAgeMillis = {},
     writes,
     isErasurePending,
   }) {
@@ -256,6 +257,18 @@ class FixtureRunner {
         [text, await this.hasText(text)],
         [text, isStored],
       ];
+    }
+    for (const [kind, method] of [
+      ['teams', 'readTeamStatus'],
+      ['patients', 'readPatient'],
+    ]) {
+      for (const [id, ageMillis] of Object.entries(syncAgeMillis[kind] ?? {})) {
+        const { syncedAt } = await this.database.read((state) => state[method](id));
+        yield [
+          [id, syncedAt ? this.nowMillis - syncedAt.getTime() : null],
+          [id, ageMillis],
+        ];
+      }
     }
     if (isErasurePending !== undefined) {
       yield [

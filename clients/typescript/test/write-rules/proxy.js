@@ -37,7 +37,7 @@ export class Proxy {
     return proxy;
   }
 
-  /** @param {{blockedCalls: string[], losesPushResponse?: boolean, idleMillis?: number}} faults */
+  /** @param {{blockedCalls: string[], losesPushResponse?: boolean, passesPriorityPulls?: boolean, idleMillis?: number}} faults */
   connect(faults) {
     this.#faults = faults;
   }
@@ -59,7 +59,7 @@ export class Proxy {
   async #handleRequest(request, response) {
     const body = await buffer(request).catch(() => undefined);
     const call = request.url.split('/').at(-1);
-    if (!body || this.#faults.blockedCalls.includes(call)) {
+    if (!body || (this.#faults.blockedCalls.includes(call) && !this.#passesPull(call, body))) {
       this.#blockedResponses.push(response);
     } else if (call === 'pull' && JSON.parse(body).follow) {
       this.#streams.add(response);
@@ -72,6 +72,10 @@ export class Proxy {
       this.#forwardings.delete(forwarding);
     }
     this.#scheduleRefusals();
+  }
+
+  #passesPull(call, body) {
+    return call === 'pull' && this.#faults.passesPriorityPulls && JSON.parse(body).priorityPatients;
   }
 
   #scheduleRefusals() {

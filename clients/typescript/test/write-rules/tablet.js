@@ -4,6 +4,7 @@ import { isDeepStrictEqual } from 'node:util';
 import { listDependencies, listValues } from './chart.js';
 import { findValuesInFiles } from './file-search.js';
 import { ALL_CALLS, Proxy } from './proxy.js';
+import { Random } from './random.js';
 
 const SYNC_TIMEOUT_MILLIS = 60_000;
 const REMOVAL_ATTEMPT_COUNT = 7;
@@ -11,7 +12,7 @@ const REMOVAL_ATTEMPT_COUNT = 7;
 const NETWORK_FAULTS = {
   none: { blockedCalls: [] },
   offline: { blockedCalls: ALL_CALLS },
-  blockedPull: { blockedCalls: ['pull'] },
+  blockedPull: { blockedCalls: ['pull'], passesPriorityPulls: true },
   blockedPush: { blockedCalls: ['push', 'status'] },
   lostResponse: { blockedCalls: ['status'], losesPushResponse: true },
   lostResponseAndBlockedPull: { blockedCalls: ['pull', 'status'], losesPushResponse: true },
@@ -29,10 +30,12 @@ export class Tablet {
   syncedAccessChangeCount = 0;
   /** The charts that its last complete sync has delivered, in the current history. */
   #syncedCharts = [];
+  #priorityRandom;
 
   constructor(ward, name, application, owner) {
     Object.assign(this, { ward, name, application, owner, report: ward.report });
     this.directory = join(ward.directory, name);
+    this.#priorityRandom = new Random(`${name}/${owner.user}`);
   }
 
   async start(getNodeUrl) {
@@ -157,6 +160,7 @@ export class Tablet {
   /** Syncs with one of `NETWORK_FAULTS`, and checks what the tablet shows afterwards. */
   async sync(fault) {
     this.report.addStep(`${this.name} syncs, fault ${fault}`);
+    await this.#selectPriorityPatients();
     const error = await this.#runSync(NETWORK_FAULTS[fault], 0);
     if (fault === 'none' && this.tokenKind === 'owner') {
       if (error) {
@@ -184,6 +188,19 @@ export class Tablet {
 
   recordRestore() {
     this.#syncedCharts = [];
+  }
+
+  /** Half of the syncs have none. */
+  async #selectPriorityPatients() {
+    const percent = this.#priorityRandom.pickElement([0, 0, 50, 100]);
+    const patients = this.ward.charts
+      .filter(() => this.#priorityRandom.nextBoolean(percent))
+      .map(({ patient }) => patient);
+    if (patients.length > 0) {
+      this.report.addStep(`${this.name} has priority patients: ${patients}`);
+      this.report.countEvent('sync with priority patients');
+    }
+    await this.application.runCommand('setPriorityPatients', { patients });
   }
 
   #listOwnWrites() {

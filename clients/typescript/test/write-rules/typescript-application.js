@@ -43,6 +43,19 @@ export class TypeScriptApplication {
     return this.#client.stopFollowing();
   }
 
+  async setPriorityPatients({ patients }) {
+    this.#client.setPriorityPatients(patients);
+  }
+
+  /** Returns the `syncedAt` of each of `patients` in Unix milliseconds, or 0. */
+  readSyncTimes({ patients }) {
+    return Promise.all(
+      patients.map(
+        async (patient) => (await this.#client.getPatient(patient))?.syncedAt?.getTime() ?? 0,
+      ),
+    );
+  }
+
   /** Returns the visible records or `null`, and remembers the view's version for `form`. */
   async readPatient({ patient, form }) {
     const view = await this.#client.getPatient(patient);

@@ -21,6 +21,7 @@ import java.io.InputStreamReader;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -67,6 +68,13 @@ final class JavaApplications {
               client.sync(Duration.ofMillis(request.get("timeoutMillis").asLong())).join();
           case "startFollowing" -> client.startFollowing();
           case "stopFollowing" -> client.stopFollowing();
+          case "setPriorityPatients" ->
+              client.setPriorityPatients(
+                  request.get("patients").valueStream().map(JsonNode::asText).toList());
+          case "readSyncTimes" ->
+              response.putPOJO(
+                  "result",
+                  request.get("patients").valueStream().map(this::readSyncMillis).toList());
           case "readPatient" -> response.set("result", readPatient(request));
           case "write" -> response.put("result", client.write(createEdit(request)));
           case "listWrites" -> response.set("result", listWrites());
@@ -116,6 +124,14 @@ final class JavaApplications {
         }
       }
       return rules;
+    }
+
+    private long readSyncMillis(JsonNode patient) {
+      return client
+          .getPatient(patient.asText())
+          .map(PatientView::syncedAt)
+          .map(Instant::toEpochMilli)
+          .orElse(0L);
     }
 
     private JsonNode readPatient(JsonNode request) {

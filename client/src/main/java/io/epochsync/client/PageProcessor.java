@@ -21,8 +21,8 @@ final class PageProcessor {
    * What a page changes.
    *
    * @param removedPatients those of {@code patients} that it removes from the team
-   * @param changedViews {@code patients}, and the admitted ones that appear or disappear with the
-   *     team
+   * @param changedViews {@code patients}, the current priority patients, and the admitted ones that
+   *     appear or disappear with the team
    * @param notices its removals and resyncs
    * @param completesRemovals whether no later page of the same pull has an older removal
    */
@@ -49,21 +49,24 @@ final class PageProcessor {
     this.patientReader = patientReader;
   }
 
-  /** Removals come first, so a page with record data, or the last page, completes them. */
+  /**
+   * Removals come first, so a page with record data, a priority event or no successor completes
+   * them.
+   */
   static boolean completesRemovals(Page page) {
     return !page.hasMore()
         || page.events().stream()
-            .anyMatch(event -> event instanceof Event.Change || event instanceof Event.State);
+            .anyMatch(
+                event ->
+                    event instanceof Event.Change
+                        || event instanceof Event.State
+                        || event instanceof Event.Priority);
   }
 
-  /**
-   * Applies {@code page}, which can have waited in a buffer for any time.
-   *
-   * @param requestMillis the offline clock's time at its request, after which the server sent it
-   */
+  /** Applies {@code page}, which can have waited in a buffer for any time. */
   PageOutcome processPage(
-      String team, @Nullable String answeredCursor, Page page, long requestMillis) {
-    return processPage(team, answeredCursor, page, requestMillis, () -> {});
+      String team, @Nullable String answeredCursor, Page page, RequestTime requestTime) {
+    return processPage(team, answeredCursor, page, requestTime, () -> {});
   }
 
   /** Also runs {@code appliedAction} in the transaction of {@code page}, if that is applied. */
@@ -71,12 +74,12 @@ final class PageProcessor {
       String team,
       @Nullable String answeredCursor,
       Page page,
-      long requestMillis,
+      RequestTime requestTime,
       Runnable appliedAction) {
     Effects effects = collectEffects(team, page);
     try {
       saveRemovals();
-      return storePage(team, answeredCursor, page, effects, requestMillis, appliedAction);
+      return storePage(team, answeredCursor, page, effects, requestTime, appliedAction);
     } catch (StorageException e) {
       hideRemovals(team, page);
       if (context.unsavedRemovals.isEmpty()) {
@@ -89,7 +92,7 @@ final class PageProcessor {
           effects.clearsTeam() ? null : answeredCursor,
           page,
           effects,
-          requestMillis,
+          requestTime,
           appliedAction);
     }
   }
@@ -141,17 +144,22 @@ final class PageProcessor {
       @Nullable String answeredCursor,
       Page page,
       Effects effects,
-      long requestMillis,
+      RequestTime requestTime,
       Runnable appliedAction) {
     PageOutcome outcome =
         context.store.runTransaction(
             () -> {
-              PageOutcome result = applyPage(team, answeredCursor, page, effects, requestMillis);
+              PageOutcome result = applyPage(team, answeredCursor, page, effects, requestTime);
               if (result instanceof PageOutcome.Applied) {
                 appliedAction.run();
               }
               return result;
             });
+    if (outcome instanceof PageOutcome.Applied) {
+      context.progress.recordPage(team, page);
+    } else if (outcome instanceof PageOutcome.TeamRemoved) {
+      context.progress.removeTeam(team);
+    }
     if (!(outcome instanceof PageOutcome.Stale)) {
       if (effects.completesRemovals()) {
         context.unsavedRemovals.markVerified(team);
@@ -172,13 +180,14 @@ final class PageProcessor {
       @Nullable String answeredCursor,
       Page page,
       Effects effects,
-      long requestMillis) {
+      RequestTime requestTime) {
     PageOutcome outcome = applier.applyPage(team, answeredCursor, page);
     if (outcome instanceof PageOutcome.Stale) {
       return outcome;
     }
     if (effects.completesRemovals() && outcome instanceof PageOutcome.Applied) {
-      context.store.setLastSyncMillis(team, requestMillis);
+      context.store.setLastSyncMillis(team, requestTime.offlineMillis());
+      recordFreshness(team, page, requestTime.wallMillis());
       context.offlineClock.saveIfDue();
     }
     writeQueue.inspectPage(page.events(), effects.patients());
@@ -212,15 +221,31 @@ final class PageProcessor {
     return outcome;
   }
 
+  private void recordFreshness(String team, Page page, long requestWallMillis) {
+    for (Event event : page.events()) {
+      if (event instanceof Event.Priority priority) {
+        priority
+            .current()
+            .forEach(patient -> context.store.setSyncedMillis(team, patient, requestWallMillis));
+      }
+    }
+    if (!page.hasMore()) {
+      context.store.setSyncedMillis(team, requestWallMillis);
+    }
+  }
+
   private Effects collectEffects(String team, Page page) {
     Set<String> patients = new LinkedHashSet<>();
     Set<String> removedPatients = new HashSet<>();
+    List<String> currentPatients = new ArrayList<>();
     List<Event> notices = new ArrayList<>();
     for (Event event : page.events()) {
       if (event instanceof Event.Change change) {
         patients.add(change.patient());
       } else if (event instanceof Event.State state) {
         patients.add(state.patient());
+      } else if (event instanceof Event.Priority priority) {
+        currentPatients.addAll(priority.current());
       } else {
         notices.add(event);
         if (event instanceof Event.RemovePatient removal) {
@@ -232,6 +257,7 @@ final class PageProcessor {
       }
     }
     Set<String> changedViews = new LinkedHashSet<>(patients);
+    changedViews.addAll(currentPatients);
     Effects effects =
         new Effects(patients, removedPatients, changedViews, notices, completesRemovals(page));
     if (effects.clearsTeam()

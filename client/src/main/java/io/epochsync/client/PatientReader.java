@@ -5,6 +5,7 @@ import io.epochsync.client.store.LocalWrite;
 import io.epochsync.client.store.PatientCopy;
 import io.epochsync.protocol.Mutation;
 import io.epochsync.protocol.MutationResult;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -161,7 +162,25 @@ final class PatientReader {
             shownWrites),
         copy == null || copy.isExact(),
         overlay.getQueuedWriteCount(),
-        records.toJsonValues());
+        records.toJsonValues(),
+        copy == null
+            ? null
+            : toInstant(
+                teams.stream()
+                    .mapToLong(team -> context.store.getSyncedMillis(team, patient))
+                    .max()
+                    .orElse(0)));
+  }
+
+  TeamStatus readTeamStatus(String team) {
+    return isTeamVisible(team)
+        ? context.progress.createStatus(
+            team, toInstant(context.store.getSyncedMillis(team)), context.store.countPatients(team))
+        : context.progress.createStatus(team, null, 0);
+  }
+
+  private static @Nullable Instant toInstant(long syncedMillis) {
+    return syncedMillis == 0 ? null : Instant.ofEpochMilli(syncedMillis);
   }
 
   /** Returns {@code write} without its operations on data that a page has reported as purged. */

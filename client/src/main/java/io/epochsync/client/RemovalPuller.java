@@ -6,9 +6,12 @@ import io.epochsync.client.store.StorageException;
 import io.epochsync.client.wire.Problem;
 import io.epochsync.protocol.Page;
 import io.epochsync.protocol.PullRequest;
-import java.util.Collections;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -22,11 +25,16 @@ final class RemovalPuller extends RequestLoop {
   private static final long INTERVAL_MILLIS = 5000;
   private static final int PAGE_BYTES = 16 << 10;
 
+  private record DueTeam(long dueMillis, String team) {}
+
   private final PageProcessor pageProcessor;
   private final TeamDirectory directory;
 
   /** The monotonic time at which the removals of each waiting team are pulled next. */
-  private final Map<String, Long> dueMillisByTeam = new TreeMap<>();
+  private final Map<String, Long> dueMillisByTeam = new HashMap<>();
+
+  private final NavigableSet<DueTeam> dueTeams =
+      new TreeSet<>(Comparator.comparingLong(DueTeam::dueMillis).thenComparing(DueTeam::team));
 
   /** For each waiting team, the cursor after the removals that the storage has refused. */
   private final Map<String, String> unsavedCursors = new TreeMap<>();
@@ -36,7 +44,7 @@ final class RemovalPuller extends RequestLoop {
 
   private String team = "";
   private @Nullable String answeredCursor;
-  private long requestClockMillis;
+  private RequestTime requestTime = new RequestTime(0, 0);
 
   RemovalPuller(
       SyncContext context,
@@ -48,50 +56,46 @@ final class RemovalPuller extends RequestLoop {
     this.pageProcessor = pageProcessor;
   }
 
-  /** Updates which teams wait for a connection, and sends the pull that is due. */
-  void pollTeams(Map<String, TeamPuller> pullersByTeam) {
-    // The confirmation does not wait for a connection, because a restart would forget it.
-    removedTeams.stream()
-        .map(pullersByTeam::get)
-        .filter(Objects::nonNull)
-        .forEach(TeamPuller::poll);
+  /** Records whether {@code otherTeam} waits for a connection. */
+  void setWaiting(String otherTeam, boolean isWaiting) {
+    if (!isWaiting) {
+      setDueMillis(otherTeam, null);
+      unsavedCursors.remove(otherTeam);
+    } else if (!dueMillisByTeam.containsKey(otherTeam)) {
+      setDueMillis(otherTeam, context.getMonotonicMillis() + INTERVAL_MILLIS);
+    }
+  }
+
+  /** Returns the teams that were removed since the last call. */
+  List<String> takeRemovedTeams() {
+    List<String> teams = new ArrayList<>(removedTeams);
     removedTeams.clear();
-    dueMillisByTeam.keySet().retainAll(pullersByTeam.keySet());
-    long dueMillis = context.getMonotonicMillis() + INTERVAL_MILLIS;
-    pullersByTeam.forEach(
-        (key, puller) -> {
-          if (puller.isWaitingForConnection()) {
-            dueMillisByTeam.putIfAbsent(key, dueMillis);
-          } else {
-            dueMillisByTeam.remove(key);
-          }
-        });
-    unsavedCursors.keySet().retainAll(dueMillisByTeam.keySet());
-    poll();
+    return teams;
   }
 
   @Override
   void sendIfNeeded() {
     Identity owner = context.ownership.getOwner();
-    dueMillisByTeam.keySet().removeIf(waitingTeam -> context.store.getCursor(waitingTeam) == null);
-    if (owner == null || owner.device() == null || dueMillisByTeam.isEmpty()) {
+    while (!dueTeams.isEmpty() && context.store.getCursor(dueTeams.first().team) == null) {
+      setWaiting(dueTeams.first().team, false);
+    }
+    if (owner == null || owner.device() == null || dueTeams.isEmpty()) {
       return;
     }
-    Map.Entry<String, Long> next =
-        Collections.min(dueMillisByTeam.entrySet(), Map.Entry.comparingByValue());
+    DueTeam next = dueTeams.first();
     long nowMillis = context.getMonotonicMillis();
-    if (next.getValue() > nowMillis) {
-      pause(next.getValue() - nowMillis);
+    if (next.dueMillis > nowMillis) {
+      pause(next.dueMillis - nowMillis);
       return;
     }
-    if (!team.equals(next.getKey())) {
-      team = next.getKey();
+    if (!team.equals(next.team)) {
+      team = next.team;
       route.recordSuccess();
       route.updateReplicas(directory.getReplicas(team));
     }
-    next.setValue(nowMillis + INTERVAL_MILLIS);
+    setDueMillis(team, nowMillis + INTERVAL_MILLIS);
     answeredCursor = unsavedCursors.getOrDefault(team, context.store.getCursor(team));
-    requestClockMillis = context.offlineClock.getTimeMillis();
+    requestTime = context.readRequestTime();
     sendPull(new PullRequest(team, answeredCursor, false, PAGE_BYTES, 0, false), owner);
   }
 
@@ -105,8 +109,7 @@ final class RemovalPuller extends RequestLoop {
       return;
     }
     try {
-      PageOutcome outcome =
-          pageProcessor.processPage(team, answeredCursor, removals, requestClockMillis);
+      PageOutcome outcome = pageProcessor.processPage(team, answeredCursor, removals, requestTime);
       if (outcome instanceof PageOutcome.Applied) {
         repeatPull();
       } else if (outcome instanceof PageOutcome.TeamRemoved) {
@@ -121,7 +124,9 @@ final class RemovalPuller extends RequestLoop {
   /** Requests the removals after {@code page}, whose own are only hidden. */
   private void continueUnsaved(Page page) {
     String cursor = page.cursor();
-    if (cursor != null && !cursor.equals(unsavedCursors.put(team, cursor))) {
+    if (cursor != null
+        && dueMillisByTeam.containsKey(team)
+        && !cursor.equals(unsavedCursors.put(team, cursor))) {
       repeatPull();
     }
   }
@@ -145,6 +150,19 @@ final class RemovalPuller extends RequestLoop {
   }
 
   private void repeatPull() {
-    dueMillisByTeam.replace(team, Long.MIN_VALUE);
+    if (dueMillisByTeam.containsKey(team)) {
+      setDueMillis(team, Long.MIN_VALUE);
+    }
+  }
+
+  private void setDueMillis(String waitingTeam, @Nullable Long dueMillis) {
+    Long previous = dueMillisByTeam.remove(waitingTeam);
+    if (previous != null) {
+      dueTeams.remove(new DueTeam(previous, waitingTeam));
+    }
+    if (dueMillis != null) {
+      dueMillisByTeam.put(waitingTeam, dueMillis);
+      dueTeams.add(new DueTeam(dueMillis, waitingTeam));
+    }
   }
 }

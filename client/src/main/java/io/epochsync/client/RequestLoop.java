@@ -11,6 +11,7 @@ import io.epochsync.client.wire.PageReader;
 import io.epochsync.client.wire.Problem;
 import io.epochsync.client.wire.RequestEncoder;
 import io.epochsync.client.wire.ResponseDecoder;
+import io.epochsync.protocol.Backlog;
 import io.epochsync.protocol.ByteWriter;
 import io.epochsync.protocol.Frame;
 import io.epochsync.protocol.Limits;
@@ -127,6 +128,12 @@ abstract class RequestLoop {
     retryLater(baseUrl, problem, !problem.isTransient());
   }
 
+  /** Takes the header of a pull's response, before its pages. */
+  void handleBacklog(Backlog backlog) {}
+
+  /** Is called when the request or the timer of this loop changes, and for each response. */
+  void handleStateChange() {}
+
   /** Returns the history that the next request names, or null. */
   @Nullable String getHistory() {
     return null;
@@ -186,6 +193,7 @@ abstract class RequestLoop {
   }
 
   final void cancel() {
+    handleStateChange();
     if (exchange != null && exchange.request != null) {
       exchange.request.cancel();
     }
@@ -219,6 +227,7 @@ abstract class RequestLoop {
   }
 
   private void startExchange(String path, String accept, byte @Nullable [] body, boolean hasToken) {
+    handleStateChange();
     requestGeneration = context.generation;
     requestMillis = context.getMonotonicMillis();
     hadPriority = hasPriority;
@@ -265,6 +274,7 @@ abstract class RequestLoop {
             delayMillis,
             () -> {
               timer = null;
+              handleStateChange();
               observer.advance();
             });
   }
@@ -318,6 +328,7 @@ abstract class RequestLoop {
     private @Nullable Long pageStartMillis;
     private volatile @Nullable String history;
     private @Nullable Long dateMillis;
+    private @Nullable Backlog backlog;
     private volatile long lastActivityMillis = context.getMonotonicMillis();
 
     /** When the request was sent, on both clocks, because the monotonic one stops during sleep. */
@@ -346,6 +357,11 @@ abstract class RequestLoop {
     }
 
     @Override
+    public void onBacklog(String headerValue) {
+      backlog = Backlog.parseHeaderValue(headerValue);
+    }
+
+    @Override
     public void onDate(long epochMillis) {
       dateMillis = epochMillis;
     }
@@ -366,6 +382,9 @@ abstract class RequestLoop {
           }
           if (history != null) {
             receivedHistory = history;
+          }
+          if (backlog != null) {
+            handleBacklog(backlog);
           }
           observer.reportHistory(history);
         }
@@ -488,6 +507,7 @@ abstract class RequestLoop {
           retryLater(baseUrl, Problem.ofStorageFailure(e), true);
         }
         recordActivity();
+        handleStateChange();
         observer.advance();
       }
     }

@@ -7,8 +7,12 @@ import io.epochsync.client.store.StorageException;
 import io.epochsync.client.wire.AwaitingWrite;
 import io.epochsync.client.wire.RequestEncoder;
 import io.epochsync.client.wire.ResponseDecoder;
+import io.epochsync.protocol.Limits;
 import java.security.KeyStore;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -101,6 +105,31 @@ public final class SyncClient implements AutoCloseable {
 
   public void stopFollowing() {
     runLocked(() -> engine.setFollowing(false));
+  }
+
+  /**
+   * Makes each sync and each reconnection bring {@code patients} up to date before the others, in
+   * this order. It also affects a running catch-up. The list is not stored, and a wipe clears it.
+   *
+   * @throws IllegalArgumentException for an invalid ID, or for more than 64 distinct ones
+   */
+  public void setPriorityPatients(Collection<String> patients) {
+    List<String> distinct = new ArrayList<>(new LinkedHashSet<>(patients));
+    if (distinct.size() > Limits.MAX_PRIORITY_PATIENTS) {
+      throw new IllegalArgumentException(
+          "patients has "
+              + distinct.size()
+              + " IDs, expected at most "
+              + Limits.MAX_PRIORITY_PATIENTS);
+    }
+    distinct.forEach(patient -> Edit.requireIdentifier("patient", patient));
+    runLocked(() -> engine.setPriorityPatients(distinct));
+  }
+
+  /** Returns the freshness and the progress of {@code team}, which need not be stored yet. */
+  public TeamStatus getTeamStatus(String team) {
+    Edit.requireIdentifier("team", team);
+    return callAsOwner(() -> patientReader.readTeamStatus(team));
   }
 
   /**

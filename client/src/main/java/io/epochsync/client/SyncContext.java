@@ -29,6 +29,7 @@ final class SyncContext {
   final OfflineClock offlineClock;
   final RetentionClock retentionClock;
   final Ownership ownership = new Ownership(this);
+  final CatchUpProgress progress = new CatchUpProgress();
   final NodeHealth nodeHealth;
   final WatchSender watchSender;
   final PeerWatcher peerWatcher;
@@ -74,6 +75,10 @@ final class SyncContext {
 
   long getMonotonicMillis() {
     return runtime.scheduler().getMonotonicMillis();
+  }
+
+  RequestTime readRequestTime() {
+    return new RequestTime(offlineClock.getTimeMillis(), runtime.scheduler().getWallClockMillis());
   }
 
   Route createRoute(List<String> baseUrls) {

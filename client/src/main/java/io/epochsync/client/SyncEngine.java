@@ -4,8 +4,10 @@ import io.epochsync.client.runtime.Cancellable;
 import io.epochsync.client.store.LocalWrite;
 import io.epochsync.client.store.StorageException;
 import io.epochsync.client.wire.Problem;
+import io.epochsync.protocol.PullRequest;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -17,7 +19,6 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,9 @@ import org.jspecify.annotations.Nullable;
 final class SyncEngine implements RequestLoop.Observer {
   /** The uploader of writes to patients that are in none of the stored teams. */
   private static final String NO_TEAM = "";
+
+  /** Pushes have their own limit, so that pulls cannot starve them. */
+  private static final int MAX_PUSHES = 4;
 
   /** One call of {@link SyncClient#sync}: it waits for the uploads, and then for a later pull. */
   private static final class Sync {
@@ -62,7 +66,7 @@ final class SyncEngine implements RequestLoop.Observer {
   private final OwnerProver ownerProver;
   private final StatusChecker statusChecker;
   private final RemovalPuller removalPuller;
-  private final Map<String, TeamPuller> pullers = new TreeMap<>();
+  private final PullScheduler pullScheduler;
   private final Map<String, TeamUploader> uploaders = new TreeMap<>();
   private final List<Sync> syncs = new ArrayList<>();
 
@@ -70,6 +74,7 @@ final class SyncEngine implements RequestLoop.Observer {
   private final Set<Sync> finishedSyncs = new LinkedHashSet<>();
 
   private final List<SingleCall<?>> calls = new ArrayList<>();
+  private List<String> priorityPatients = Collections.emptyList();
   private long requiredDirectoryGeneration;
   private boolean hasDirectoryFailed;
 
@@ -87,6 +92,7 @@ final class SyncEngine implements RequestLoop.Observer {
     ownerProver = new OwnerProver(context, this, directory.getReplicas(NO_TEAM));
     statusChecker = new StatusChecker(context, this, directory.getReplicas(NO_TEAM), writeQueue);
     removalPuller = new RemovalPuller(context, this, directory, pageProcessor);
+    pullScheduler = new PullScheduler(context, removalPuller);
     if (context.store.getMetadata().storeId() == null) {
       Random random = context.runtime.random();
       context.tryUpdate(
@@ -97,7 +103,7 @@ final class SyncEngine implements RequestLoop.Observer {
     context.store.getWrites().listWrites().stream()
         .filter(LocalWrite::isQueued)
         .forEach(this::addUpload);
-    ConnectionScheduler.shuffleLoops(uploaders.values(), context.runtime.random());
+    StartOrder.shuffleLoops(uploaders.values(), MAX_PUSHES, context.runtime.random());
   }
 
   /** Adds {@code write} to the uploader that has the patient's other writes, or to its team's. */
@@ -120,10 +126,17 @@ final class SyncEngine implements RequestLoop.Observer {
     statusChecker.requestRound();
   }
 
+  void setPriorityPatients(List<String> patients) {
+    priorityPatients = patients;
+    updatePriorityPatients();
+    advance();
+  }
+
   void setFollowing(boolean isFollowing) {
     writeQueue.history.requireProbe();
     if (isFollowing && !context.isFollowing) {
       requiredDirectoryGeneration = ++context.generation;
+      pullScheduler.getPullers().forEach(TeamPuller::restartPriorityRound);
     }
     context.isFollowing = isFollowing;
     advance();
@@ -134,7 +147,8 @@ final class SyncEngine implements RequestLoop.Observer {
     requiredDirectoryGeneration = ++context.generation;
     Stream.of(directory, ownerProver, statusChecker, removalPuller)
         .forEach(RequestLoop::endLongPause);
-    pullers.values().forEach(RequestLoop::endLongPause);
+    pullScheduler.getPullers().forEach(RequestLoop::endLongPause);
+    pullScheduler.getPullers().forEach(TeamPuller::restartPriorityRound);
     uploaders.values().forEach(RequestLoop::endLongPause);
     Sync sync = new Sync(writeQueue.getLastSequence(), context.generation);
     statusChecker.requestRound();
@@ -181,6 +195,7 @@ final class SyncEngine implements RequestLoop.Observer {
     new ArrayList<>(finishedSyncs).forEach(this::startCompletion);
     calls.forEach(call -> call.fail(reason));
     cancelRequests();
+    pullScheduler.getPullers().forEach(puller -> context.progress.removeTeam(puller.team));
     maintenance.close();
   }
 
@@ -189,7 +204,7 @@ final class SyncEngine implements RequestLoop.Observer {
     calls.removeIf(SingleCall::isFinished);
     new ArrayList<>(calls).forEach(RequestLoop::poll);
     addRequeuedUploads();
-    pullers.values().removeIf(puller -> puller.isTeamRemoved);
+    pullScheduler.updateIndexes();
     if (isActive() && context.ownership.needsProof()) {
       advanceOwnerProof();
     } else if (isActive()) {
@@ -206,6 +221,9 @@ final class SyncEngine implements RequestLoop.Observer {
     if (source instanceof SingleCall<?> call) {
       call.recordProblem(problem, isPermanent);
       return;
+    }
+    if (source instanceof TeamPuller puller && problem.replicas().isEmpty()) {
+      puller.recordFailure();
     }
     hasDirectoryFailed |= source instanceof TeamDirectory;
     if (source instanceof TeamDirectory && problem.canDependOnToken()) {
@@ -259,7 +277,7 @@ final class SyncEngine implements RequestLoop.Observer {
       // The first list names the leaders, which saves the other requests a redirect.
       return;
     }
-    ConnectionScheduler.startPushes(uploaders.values());
+    StartOrder.startLoops(uploaders.values(), MAX_PUSHES);
     if (writeQueue.takeStatusRequest()) {
       statusChecker.requestRound();
     }
@@ -277,10 +295,9 @@ final class SyncEngine implements RequestLoop.Observer {
         sync.pullGeneration = ++context.generation;
       }
     }
-    ConnectionScheduler.startPulls(pullers.values(), context.isFollowing);
-    removalPuller.pollTeams(pullers);
-    long settledGeneration = findOldestGeneration(puller -> puller.settledGeneration);
-    long currentGeneration = findOldestGeneration(puller -> puller.currentGeneration);
+    pullScheduler.startPulls();
+    long settledGeneration = pullScheduler.getSettledGeneration();
+    long currentGeneration = pullScheduler.getCurrentGeneration();
     if (directory.settledGeneration > 0) {
       updateStorage(() -> writeQueue.settleWrites(currentGeneration));
       updateStorage(() -> outdatedCopies.settleCopies(currentGeneration));
@@ -311,10 +328,6 @@ final class SyncEngine implements RequestLoop.Observer {
     return !writes.isEmpty();
   }
 
-  private long findOldestGeneration(ToLongFunction<TeamPuller> generationGetter) {
-    return pullers.values().stream().mapToLong(generationGetter).min().orElse(context.generation);
-  }
-
   /** If {@code update} fails, so do the syncs, but only after they have received all removals. */
   private void updateStorage(Runnable update) {
     try {
@@ -338,6 +351,11 @@ final class SyncEngine implements RequestLoop.Observer {
     finishedSyncs.add(sync);
     if (failure == null && !sync.future.isDone()) {
       context.lastSyncSuccessMillis = context.runtime.scheduler().getWallClockMillis();
+    }
+    if (failure != null) {
+      pullScheduler.getPullers().stream()
+          .filter(puller -> puller.currentGeneration < sync.startGeneration)
+          .forEach(puller -> context.progress.recordFailure(puller.team));
     }
     sync.completion =
         failure == null
@@ -368,19 +386,26 @@ final class SyncEngine implements RequestLoop.Observer {
 
   /** Adds the pullers that {@code teams} lack, and updates all routes from the directory. */
   private void updateTeams(List<String> teams) {
-    int previousCount = pullers.size();
-    for (String team : teams) {
-      pullers.computeIfAbsent(
-          team,
-          unused ->
-              new TeamPuller(context, this, team, directory.getReplicas(team), pageProcessor));
-    }
-    if (pullers.size() > previousCount) {
-      ConnectionScheduler.shuffleLoops(pullers.values(), context.runtime.random());
-    }
-    pullers.forEach((key, puller) -> puller.route.updateReplicas(directory.getReplicas(key)));
+    pullScheduler.addTeams(
+        teams,
+        team ->
+            new TeamPuller(
+                context, this, team, directory.getReplicas(team), pageProcessor, pullScheduler));
+    pullScheduler
+        .getPullers()
+        .forEach(puller -> puller.route.updateReplicas(directory.getReplicas(puller.team)));
+    updatePriorityPatients();
     uploaders.forEach((key, uploader) -> uploader.route.updateReplicas(directory.getReplicas(key)));
     statusChecker.route.updateReplicas(directory.getReplicas(NO_TEAM));
+  }
+
+  /** A node without the capability refuses a pull that has priority patients. */
+  private void updatePriorityPatients() {
+    List<String> patients =
+        directory.hasCapability(PullRequest.PRIORITY_CAPABILITY)
+            ? priorityPatients
+            : Collections.emptyList();
+    pullScheduler.getPullers().forEach(puller -> puller.setPriorityPatients(patients));
   }
 
   private void cancelRequests() {
@@ -388,7 +413,7 @@ final class SyncEngine implements RequestLoop.Observer {
     ownerProver.cancel();
     removalPuller.cancel();
     statusChecker.cancelAndReduceSize();
-    pullers.values().forEach(RequestLoop::cancelAndReduceSize);
+    pullScheduler.getPullers().forEach(RequestLoop::cancelAndReduceSize);
     uploaders.values().forEach(RequestLoop::cancelAndReduceSize);
     context.watchSender.cancelRequests();
   }

@@ -22,6 +22,7 @@ final class TeamDirectory extends RequestLoop {
   private final List<String> configuredNodes;
   private List<String> knownNodes;
   private boolean isWaitingForRefresh;
+  private List<String> capabilities = Collections.emptyList();
 
   /** Creates a directory that passes each list of teams to {@code teamConsumer}. */
   TeamDirectory(SyncContext context, Observer observer, Consumer<List<String>> teamConsumer) {
@@ -37,6 +38,11 @@ final class TeamDirectory extends RequestLoop {
   /** Returns the team's replicas, leader first, or all known nodes if it is not listed. */
   List<String> getReplicas(String team) {
     return replicasByTeam.getOrDefault(team, knownNodes);
+  }
+
+  /** Returns whether the latest list has named {@code capability}. */
+  boolean hasCapability(String capability) {
+    return capabilities.contains(capability);
   }
 
   /** Makes the next {@link #poll} send a request even if the refresh interval has not passed. */
@@ -55,6 +61,7 @@ final class TeamDirectory extends RequestLoop {
   @Override
   void handleSuccess(String baseUrl, byte[] body) {
     List<TeamRoute> teams = ResponseDecoder.decodeTeams(body);
+    capabilities = ResponseDecoder.decodeCapabilities(body);
     // With the first team's leader first, the next sync needs only one connection.
     Set<String> nodes = new LinkedHashSet<>();
     replicasByTeam.clear();

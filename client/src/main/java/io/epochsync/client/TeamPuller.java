@@ -5,6 +5,7 @@ import io.epochsync.client.store.Identity;
 import io.epochsync.client.store.LocalStore;
 import io.epochsync.client.store.StorageException;
 import io.epochsync.client.wire.Problem;
+import io.epochsync.protocol.Backlog;
 import io.epochsync.protocol.ErrorCode;
 import io.epochsync.protocol.Event;
 import io.epochsync.protocol.Limits;
@@ -30,6 +31,8 @@ import org.jspecify.annotations.Nullable;
  * <p>If the storage fails, it reads on to the end of the removals, in further requests if
  * necessary, and only hides their data.
  *
+ * <p>The requests of a {@link PriorityRound} precede the others.
+ *
  * <p>A {@link LatePage} ends its response, and the next request is for the removals after it.
  */
 final class TeamPuller extends RequestLoop {
@@ -49,7 +52,9 @@ final class TeamPuller extends RequestLoop {
   /** Whether the team's removal is confirmed, after which this puller is discarded. */
   boolean isTeamRemoved;
 
-  private final String team;
+  final String team;
+  private final PullScheduler scheduler;
+  private final PriorityRound priorityRound = new PriorityRound();
   private final PageProcessor pageProcessor;
   private final SizeLimit pageLimit;
   private boolean isStreamPermitted;
@@ -63,8 +68,10 @@ final class TeamPuller extends RequestLoop {
 
   private boolean hasUnsavedPage;
 
-  /** The offline clock's time at the latest request. */
-  private long requestClockMillis;
+  /** The time of the latest request, except one that confirms a late page. */
+  private RequestTime requestTime = new RequestTime(0, 0);
+
+  private boolean isPriorityRequest;
 
   /** Whether the open stream has sent a page after the first one that reached the head. */
   private boolean hasFollowedHead;
@@ -100,8 +107,10 @@ final class TeamPuller extends RequestLoop {
       Observer observer,
       String team,
       List<String> replicas,
-      PageProcessor pageProcessor) {
+      PageProcessor pageProcessor,
+      PullScheduler scheduler) {
     super(context, observer, replicas);
+    this.scheduler = scheduler;
     this.team = team;
     this.pageProcessor = pageProcessor;
     int maxPageBytes = context.config.maxPageBytes();
@@ -123,11 +132,39 @@ final class TeamPuller extends RequestLoop {
                         || hasUnconfirmedPurge
                         || isConfirmationDue()
                         || (hasFollowedHead
-                            && context.offlineClock.isStreamRenewalDue(requestClockMillis))
+                            && context.offlineClock.isStreamRenewalDue(requestTime.offlineMillis()))
                         || canReturnToLeader())));
     if (isStreamOutdated || (isWaitingForPoll && (needsNewRequest || isStreamPermitted))) {
       cancel();
     }
+  }
+
+  /** Replaces the priority patients. A new one interrupts the download of a backlog. */
+  void setPriorityPatients(List<String> patients) {
+    if (priorityRound.setPatients(patients)
+        && hasOpenRequest()
+        && !(isPriorityRequest || isAtHead || isTokenless)
+        && latePage == null
+        && storageFailure == null) {
+      cancel();
+    }
+  }
+
+  /** Makes the next request ask for all priority patients, unless the open one does. */
+  void restartPriorityRound() {
+    if (!(isPriorityRequest && hasOpenRequest())) {
+      priorityRound.restart();
+    }
+  }
+
+  void recordFailure() {
+    context.progress.recordFailure(team);
+    priorityRound.recordFailure(context.getMonotonicMillis());
+  }
+
+  /** Returns whether the latest request has delivered its removals, and more data is to come. */
+  boolean hasBacklog() {
+    return hasBacklog;
   }
 
   /** Returns whether a pull is due, but has no connection yet. */
@@ -136,9 +173,9 @@ final class TeamPuller extends RequestLoop {
   }
 
   /** Returns whether a pull is due that may bring removals, but has no connection yet. */
-  boolean isWaitingForRemovals() {
+  boolean isWaitingForRemovals(long intervalMillis) {
     return isWaitingForConnection()
-        && (!hasBacklog || context.getMonotonicMillis() - requestMillis >= pollIntervalMillis);
+        && (!hasBacklog || context.getMonotonicMillis() - requestMillis >= intervalMillis);
   }
 
   /** Returns whether the open request has delivered its removals, and more data is to come. */
@@ -156,6 +193,17 @@ final class TeamPuller extends RequestLoop {
    */
   void discardWaitingLatePage() {
     latePage = null;
+    handleStateChange();
+  }
+
+  @Override
+  void handleStateChange() {
+    scheduler.markChanged(this);
+  }
+
+  @Override
+  void handleBacklog(Backlog backlog) {
+    context.progress.recordBacklog(team, backlog);
   }
 
   @Override
@@ -189,12 +237,17 @@ final class TeamPuller extends RequestLoop {
     if (!isTokenless) {
       tokenProblem = null;
     }
-    isFollowStream = isStreamPermitted && !isTokenless && !needsSinglePages;
+    List<String> priorityPatients =
+        isTokenless || unsavedCursor != null
+            ? Collections.emptyList()
+            : priorityRound.startRequest();
+    isPriorityRequest = !priorityPatients.isEmpty();
+    isFollowStream = isStreamPermitted && !isTokenless && !needsSinglePages && !isPriorityRequest;
     hasReceivedPage = false;
     isAtHead = false;
     hasBacklog = false;
     hasFollowedHead = false;
-    requestClockMillis = context.offlineClock.getTimeMillis();
+    requestTime = context.readRequestTime();
     String storeId = context.store.getMetadata().storeId();
     sendPull(
         new PullRequest(
@@ -206,7 +259,8 @@ final class TeamPuller extends RequestLoop {
             isFollowStream,
             storeId,
             isErasurePending,
-            needsSinglePages),
+            needsSinglePages,
+            priorityPatients),
         tokenlessOwner);
   }
 
@@ -421,7 +475,7 @@ final class TeamPuller extends RequestLoop {
 
   private void storePage(Page page, Runnable appliedAction) {
     PageOutcome outcome =
-        pageProcessor.processPage(team, answeredCursor, page, requestClockMillis, appliedAction);
+        pageProcessor.processPage(team, answeredCursor, page, requestTime, appliedAction);
     if (outcome instanceof PageOutcome.Applied) {
       recordProgress(page);
     } else if (outcome instanceof PageOutcome.TeamRemoved) {
@@ -438,6 +492,7 @@ final class TeamPuller extends RequestLoop {
   /** A server that repeats the gap must not make the client download the team in a busy loop. */
   private void pauseAfterGap() {
     isAtHead = false;
+    context.progress.recordFailure(team);
     pause(Math.min(consecutiveGapCount++ * 1000L, context.config.backoff().maxDelayMillis()));
   }
 
@@ -506,6 +561,7 @@ final class TeamPuller extends RequestLoop {
 
   private void recordProgress(Page page) {
     route.recordSuccess();
+    priorityRound.recordPage(page, context.getMonotonicMillis());
     hasUnconfirmedPurge |= page.events().stream().anyMatch(TeamPuller::isPurge);
     answeredCursor = page.cursor();
     hasReceivedPage = true;
@@ -541,7 +597,7 @@ final class TeamPuller extends RequestLoop {
   }
 
   private boolean isTeamStored() {
-    return context.store.listTeams().contains(team);
+    return context.store.hasTeam(team);
   }
 
   private void finishPoll() {

@@ -124,7 +124,7 @@ final class UnsavedRemovals {
                 : new LostCopy(team, removal.patient()));
       } else if (event instanceof Event.RemoveRecord removal) {
         removals.add(new PurgedRecord(removal.patient(), removal.record()));
-      } else if (clearsTeam(event) && store.listTeams().contains(team)) {
+      } else if (clearsTeam(event) && store.hasTeam(team)) {
         addTeam(team);
       }
     }
@@ -191,7 +191,7 @@ final class UnsavedRemovals {
 
   /** Replaces the marker, which hides every team after a restart, by a row for each team. */
   void trySaveUnverifiedTeams() {
-    unverifiedTeams.retainAll(store.listTeams());
+    unverifiedTeams.removeIf(team -> !store.hasTeam(team));
     if (!unverifiedTeams.isEmpty()) {
       try {
         store.runUpdate(() -> unverifiedTeams.forEach(team -> store.setLastSyncMillis(team, 0)));
@@ -206,6 +206,7 @@ final class UnsavedRemovals {
   private void resetTeam(String team) {
     store.setCursor(team, null);
     store.setLastSyncMillis(team, 0);
+    store.setSyncedMillis(team, 0);
     store.removePartialStates(team);
   }
 

@@ -83,6 +83,10 @@ final class FixtureParser {
               Instant.parse(event.get("committedAt").asText()).toEpochMilli(),
               Operations.encode(parseOperations(event.get("operations"))),
               offset);
+      case "priority" ->
+          new Event.Priority(
+              event.get("current").valueStream().map(JsonNode::asText).toList(),
+              event.get("skipped").valueStream().map(JsonNode::asText).toList());
       default -> throw new IllegalArgumentException("unknown event type in " + event);
     };
   }

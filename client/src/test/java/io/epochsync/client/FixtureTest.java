@@ -28,6 +28,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -200,7 +201,7 @@ final class FixtureTest {
                 step.get("team").asText(),
                 step.get("answers").textValue(),
                 page,
-                client.context.offlineClock.getTimeMillis()))
+                client.context.readRequestTime()))
         .isInstanceOf(OUTCOMES.get(step.get("outcome").asText()));
   }
 
@@ -348,6 +349,12 @@ final class FixtureTest {
               .toList(),
           patient.getValue());
     }
+    JsonNode ages = expected.path("syncAgeMillis");
+    ages.path("teams")
+        .forEachEntry((team, age) -> assertAge(client.reader.readTeamStatus(team).syncedAt(), age));
+    ages.path("patients")
+        .forEachEntry(
+            (patient, age) -> assertAge(client.reader.readPatient(patient).syncedAt(), age));
     if (expected.has("isErasurePending")) {
       assertThat(!client.processor.tryEraseRemovedData())
           .isEqualTo(expected.get("isErasurePending").asBoolean());
@@ -362,6 +369,15 @@ final class FixtureTest {
           client.reader.listUnappliedWrites().stream().map(this::describeWrite).toList(),
           expected.get("writes"));
     }
+  }
+
+  /** Compares whole seconds, because a restart advances the clock by 1 ms. */
+  private void assertAge(Instant syncedAt, JsonNode expectedMillis) {
+    assertThat(
+            syncedAt == null
+                ? null
+                : (scheduler.getWallClockMillis() - syncedAt.toEpochMilli()) / 1000 * 1000)
+        .isEqualTo(expectedMillis.isNull() ? null : expectedMillis.asLong());
   }
 
   /**

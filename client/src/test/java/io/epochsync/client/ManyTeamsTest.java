@@ -4,9 +4,11 @@ import static io.epochsync.client.Pages.createPage;
 import static io.epochsync.client.Pages.createState;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import io.epochsync.protocol.Event;
 import io.epochsync.protocol.Operation;
 import io.epochsync.protocol.Page;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -239,12 +241,40 @@ final class ManyTeamsTest extends ScriptedClientTest {
     assertThat(client.listWrites()).isEmpty();
   }
 
+  @Test
+  void allocatesTheSameForEachTeamInSyncWithoutChanges() {
+    long smallBytes = measureBytesPerTeam(250);
+    assertThat(measureBytesPerTeam(2000)).isLessThan(2 * smallBytes);
+  }
+
+  /** A pass over all teams for each response allocates in proportion to them. */
+  private long measureBytesPerTeam(int teamCount) {
+    ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long startBytes = 0;
+    for (int syncCount = 0; syncCount < 2; syncCount++) {
+      startBytes = threads.getCurrentThreadAllocatedBytes();
+      CompletableFuture<Void> sync = client.sync(Duration.ofMinutes(1));
+      listTeams(teamCount);
+      for (List<ManualTransport.Exchange> pulls = transport.listOpen(ANY_PULL);
+          !pulls.isEmpty();
+          pulls = transport.listOpen(ANY_PULL)) {
+        pulls.get(0).respond(createPage("next"));
+      }
+      assertSucceeded(sync);
+    }
+    return (threads.getCurrentThreadAllocatedBytes() - startBytes) / teamCount;
+  }
+
   private void listManyTeams() {
+    listTeams(TEAM_COUNT);
+  }
+
+  private void listTeams(int teamCount) {
     transport
         .getOpen(TEAMS)
         .respond(
             200,
-            IntStream.range(0, TEAM_COUNT)
+            IntStream.range(0, teamCount)
                 .mapToObj(index -> "{'team':'team-" + index + "','replicas':['leader']}")
                 .collect(Collectors.joining(",", "{'teams':[", "]}")));
   }

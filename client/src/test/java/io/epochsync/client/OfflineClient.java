@@ -28,7 +28,7 @@ final class OfflineClient implements AutoCloseable {
 
   PageOutcome applyPage(String team, Page page) {
     return processor.processPage(
-        team, context.store.getCursor(team), page, context.offlineClock.getTimeMillis());
+        team, context.store.getCursor(team), page, context.readRequestTime());
   }
 
   List<LocalWrite> listWrites() {

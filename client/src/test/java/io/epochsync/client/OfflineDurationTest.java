@@ -2,6 +2,7 @@ package io.epochsync.client;
 
 import static io.epochsync.client.Pages.createPage;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.epochsync.client.store.Storage;
 import io.epochsync.protocol.Operation;
@@ -178,7 +179,9 @@ final class OfflineDurationTest extends ScriptedClientTest {
 
     // The marker would hide every team after a kill.
     assertThat(storage.hasMarker(Storage.Marker.UNSAVED_REMOVALS)).isFalse();
-    assertThat(storage.load().teams()).containsExactly(new Storage.TeamRow("north", "c1", 0));
+    assertThat(storage.load().teams())
+        .extracting(Storage.TeamRow::team, Storage.TeamRow::cursor, Storage.TeamRow::lastSyncMillis)
+        .containsExactly(tuple("north", "c1", 0L));
   }
 
   private void admitPatient() {

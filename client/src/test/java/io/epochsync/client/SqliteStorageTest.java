@@ -223,7 +223,7 @@ final class SqliteStorageTest {
     assertThat(client.reader.readPatient("p5")).isEqualTo(expected);
     assertThat(
             client.processor.processPage(
-                "north", "c" + LAST_VERSION, page, scheduler.getWallClockMillis()))
+                "north", "c" + LAST_VERSION, page, client.context.readRequestTime()))
         .isInstanceOf(PageOutcome.Applied.class);
   }
 

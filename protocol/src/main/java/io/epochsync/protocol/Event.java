@@ -1,5 +1,6 @@
 package io.epochsync.protocol;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One event of a page. The order of the enums' constants is part of the binary format. */
@@ -64,6 +65,15 @@ public sealed interface Event {
    * @param patient set exactly if the reason's scope is {@code PATIENT}
    */
   record Resync(ResyncReason reason, @Nullable String patient, String detail) implements Event {}
+
+  /**
+   * Ends a page of priority patients. The client asks again for the IDs that are in neither list.
+   *
+   * @param current the patients of which the client now has every write that was acknowledged
+   *     before its request
+   * @param skipped the patients that only an ordinary pull can deliver, or that the team lacks
+   */
+  record Priority(List<String> current, List<String> skipped) implements Event {}
 
   /**
    * A patient's records, or one chunk of them.

@@ -22,7 +22,7 @@ public record Frame(Type type, long fromOffset, byte[] payload) {
 
   /** The order of the constants is part of the binary format. */
   public enum Type {
-    /** Removals and resyncs. */
+    /** Removals, resyncs and {@link Event.Priority}. */
     @Tag(0)
     NOTICES,
     /** One {@link Event.State}. */

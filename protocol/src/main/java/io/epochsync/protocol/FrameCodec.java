@@ -15,12 +15,13 @@ public final class FrameCodec {
   private static final int REMOVE_PATIENT = 1;
   private static final int REMOVE_RECORD = 2;
   private static final int RESYNC = 3;
+  private static final int PRIORITY = 4;
   private static final ScratchArray SECTION = new ScratchArray();
   private static final ScratchArray PAYLOAD = new ScratchArray();
 
   private FrameCodec() {}
 
-  /** Encodes removals and resyncs. */
+  /** Encodes removals, resyncs and the end of a priority page. */
   public static Frame encodeNotices(List<Event> notices) {
     return new Frame(
         Frame.Type.NOTICES,
@@ -141,6 +142,8 @@ public final class FrameCodec {
           .writeEnum(resync.reason())
           .writeOptionalString(resync.patient())
           .writeString(resync.detail());
+    } else if (event instanceof Event.Priority priority) {
+      writer.writeByte(PRIORITY).writeStrings(priority.current()).writeStrings(priority.skipped());
     } else {
       throw new IllegalArgumentException("event of " + event.getClass() + " is not a notice");
     }
@@ -167,6 +170,7 @@ public final class FrameCodec {
               reader.readString(), reader.readEnum(Event.RemoveReason.values()));
       case REMOVE_RECORD -> new Event.RemoveRecord(reader.readString(), reader.readString());
       case RESYNC -> readResync(reader);
+      case PRIORITY -> new Event.Priority(reader.readStrings(), reader.readStrings());
       default -> throw new MalformedDataException("unknown notice tag " + tag);
     };
   }

@@ -3,6 +3,8 @@ package io.epochsync.protocol;
 /** The limits of the public API. */
 public final class Limits {
   public static final int MAX_REQUEST_BYTES = 8 << 20;
+  public static final int MAX_PULL_BODY_BYTES = 16 << 10;
+  public static final int MAX_PRIORITY_PATIENTS = 64;
   public static final int MAX_MUTATIONS_PER_PUSH = 5000;
   public static final int MAX_MUTATION_BYTES = 1 << 20;
   public static final int MAX_RECORD_BYTES = 4 << 20;

@@ -95,6 +95,10 @@ paths:
       responses:
         "200":
           description: Success
+          headers:
+            Epochsync-Backlog:
+              description: The team's patients, and an upper bound of the changes that follow the cursor
+              schema: {type: string, examples: ["patients=1500, changes=117428"]}
           content:
             application/json: {schema: {$ref: "#/components/schemas/Page"}}
             application/vnd.epochsync.pages.v2: {}
@@ -1069,8 +1073,9 @@ components:
         missingKeys: {type: array, items: {$ref: "#/components/schemas/Id"}, description: The other held writes of the groups of a release.}
     TeamRoutes:
       type: object
-      required: [teams]
+      required: [teams, capabilities]
       properties:
+        capabilities: {type: array, items: {type: string}, examples: [[priorityPatients]]}
         teams: {type: array, items: {$ref: "#/components/schemas/TeamRoute"}}
     TeamRoute:
       type: object
@@ -1186,6 +1191,7 @@ components:
         store: {$ref: "#/components/schemas/Id"}
         isErasurePending: {type: boolean}
         isSinglePage: {type: boolean}
+        priorityPatients: {type: array, minItems: 1, maxItems: 64, uniqueItems: true, items: {$ref: "#/components/schemas/Id"}}
         user: {$ref: "#/components/schemas/IdentityId"}
         device: {$ref: "#/components/schemas/IdentityId"}
       examples:
@@ -1203,6 +1209,14 @@ components:
         - $ref: "#/components/schemas/ResyncEvent"
         - $ref: "#/components/schemas/StateEvent"
         - $ref: "#/components/schemas/ChangeEvent"
+        - $ref: "#/components/schemas/PriorityEvent"
+    PriorityEvent:
+      type: object
+      required: [type, current, skipped]
+      properties:
+        type: {enum: [priority]}
+        current: {type: array, items: {$ref: "#/components/schemas/Id"}}
+        skipped: {type: array, items: {$ref: "#/components/schemas/Id"}}
     RemoveEvent:
       type: object
       required: [type, scope, reason]

@@ -34,7 +34,7 @@ final class NoticeChecker {
         }
         yield isTrue;
       }
-      case Event.RemoveRecord _, Event.State _, Event.Change _ -> false;
+      case Event.RemoveRecord _, Event.State _, Event.Change _, Event.Priority _ -> false;
     };
   }
 

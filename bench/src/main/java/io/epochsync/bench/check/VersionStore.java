@@ -122,6 +122,11 @@ final class VersionStore implements ReplicaStore {
   }
 
   @Override
+  public void discardState(String team, String patient) {
+    partialVersions.remove(patient);
+  }
+
+  @Override
   public void completeState(String team, String patient, long throughVersion) {
     versions[getSlot(patient)] = Objects.requireNonNull(partialVersions.remove(patient)).intValue();
   }

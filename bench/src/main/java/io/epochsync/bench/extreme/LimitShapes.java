@@ -33,7 +33,7 @@ final class LimitShapes {
         413,
         size -> shape.api.sendRequest(shape.token, "POST", "push", padJson(push, size)));
     checkLimit(
-        4096,
+        16 << 10,
         413,
         size -> shape.api.sendRequest(shape.token, "POST", pullPath, padJson("{}", size)));
     checkLimit(

@@ -65,6 +65,9 @@ record PageEvent(
       case Event.Change change ->
           createChange(
               change.patient(), change.version(), RecordEdit.listEdits(change.operations()));
+      case Event.Priority _ ->
+          throw new IllegalArgumentException(
+              "a pull without priorityPatients got a priority event");
     };
   }
 

@@ -10,8 +10,9 @@ import org.jspecify.annotations.Nullable;
  * The rules by which a client applies a page. It performs no I/O and keeps no state; the caller
  * runs each {@link #applyPage} in one transaction of the store.
  *
- * <p>Invariants: a copy's version advances by exactly one for each change, nothing is applied past
- * a gap, and data of a purged patient or record never reaches the store again.
+ * <p>Invariants: a copy's version never decreases and advances by exactly one for each change,
+ * nothing is applied past a gap, and data of a purged patient or record never reaches the store
+ * again.
  */
 public final class PageApplier {
   private static final PageOutcome APPLIED = new PageOutcome.Applied();
@@ -103,7 +104,10 @@ public final class PageApplier {
     }
     store.appendState(
         team, patient, state.records().excludeRecords(store.getPurgedRecords(patient)));
-    if (state.last()) {
+    if (state.last() && state.version() < store.getVersion(team, patient)) {
+      // A priority page has delivered a newer state than the one that a scan or a gain shares.
+      store.discardState(team, patient);
+    } else if (state.last()) {
       store.completeState(team, patient, state.first() ? state.version() : state.throughVersion());
     }
     return APPLIED;

@@ -21,7 +21,7 @@ public interface ReplicaStore {
   /** Drops the team with its cursor, copies and partial states. */
   void removeTeam(String team);
 
-  /** Drops the team's copies and partial states. */
+  /** Drops the team's copies and partial states, and the time at which they were current. */
   void removeAllPatients(String team);
 
   void removePartialStates(String team);
@@ -52,6 +52,9 @@ public interface ReplicaStore {
 
   /** Adds records to the partial state. The fields of a record that it already has are merged. */
   void appendState(String team, String patient, Operations records);
+
+  /** Drops the partial state, and keeps the team's copy of the patient. */
+  void discardState(String team, String patient);
 
   /** Replaces the team's copy of the patient with the partial state. */
   void completeState(String team, String patient, long throughVersion);

@@ -1,5 +1,6 @@
 package io.epochsync.client.runtime;
 
+import io.epochsync.protocol.Backlog;
 import io.epochsync.protocol.PullRequest;
 import java.io.IOException;
 import java.io.InputStream;
@@ -154,6 +155,10 @@ public final class HttpTransport implements Transport {
         String history = response.header(PullRequest.HISTORY_HEADER);
         if (history != null) {
           handler.onHistory(history);
+        }
+        String backlog = response.header(Backlog.HEADER);
+        if (backlog != null) {
+          handler.onBacklog(backlog);
         }
         Date date = response.headers().getDate("Date");
         if (date != null) {

@@ -53,6 +53,9 @@ public interface Transport extends AutoCloseable {
     /** Precedes {@link #onHeaders} if the response has the header {@code Epochsync-History}. */
     default void onHistory(String history) {}
 
+    /** Precedes {@link #onHeaders} if the response has the header {@code Epochsync-Backlog}. */
+    default void onBacklog(String headerValue) {}
+
     /** Precedes {@link #onHeaders} if the response has the header {@code Date}. */
     default void onDate(long epochMillis) {}
 

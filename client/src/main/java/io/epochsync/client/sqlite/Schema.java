@@ -21,15 +21,18 @@ final class Schema {
   /** Release 0.3.0 wrote this version, which has no offline clock and one table of writes. */
   private static final int STORE_ID_VERSION = 4;
 
-  /** Release 0.4.0 wrote this version, in which no write awaits a withdrawal. */
+  /** Release 0.4.0 wrote this version, which has no {@code synced_millis} and no withdrawals. */
   private static final int OFFLINE_CLOCK_VERSION = 5;
 
   static final String WRITE_TABLE =
       "CREATE TABLE local_write (sequence INTEGER PRIMARY KEY, data BLOB NOT NULL)";
   private static final String METADATA_TABLE =
       "CREATE TABLE metadata (id INTEGER PRIMARY KEY, user TEXT, device TEXT, last_key_millis INTEGER NOT NULL, needs_owner_proof INTEGER NOT NULL, store_id TEXT, history TEXT, sent_key_millis INTEGER NOT NULL, clock_millis INTEGER NOT NULL, clock_offset_millis INTEGER NOT NULL, boot_id TEXT, uptime_millis INTEGER NOT NULL)";
+  private static final String SYNCED_COLUMN = "synced_millis INTEGER NOT NULL DEFAULT 0";
   private static final String[] TABLES = {
-    "CREATE TABLE team (team TEXT PRIMARY KEY, cursor TEXT, last_sync_millis INTEGER NOT NULL)",
+    "CREATE TABLE team (team TEXT PRIMARY KEY, cursor TEXT, last_sync_millis INTEGER NOT NULL, "
+        + SYNCED_COLUMN
+        + ")",
     "CREATE TABLE copy (id INTEGER PRIMARY KEY, team TEXT NOT NULL, patient TEXT NOT NULL, is_partial INTEGER NOT NULL, version INTEGER NOT NULL, through_version INTEGER NOT NULL, base_bytes INTEGER NOT NULL, delta_bytes INTEGER NOT NULL)",
     PackTable.SCHEMA,
     "CREATE TABLE purge (patient TEXT, record TEXT, PRIMARY KEY (patient, record)) WITHOUT ROWID",
@@ -62,8 +65,16 @@ final class Schema {
       connection.execute("DROP TABLE IF EXISTS metadata");
       connection.execute(METADATA_TABLE);
       writeMetadata(connection, metadata);
+      connection.execute("ALTER TABLE team ADD COLUMN " + SYNCED_COLUMN);
     }
     connection.execute("PRAGMA user_version = " + VERSION);
+  }
+
+  /** Returns the query for the columns of a {@code TeamRow}. */
+  static String selectTeams(int version) {
+    return "SELECT team, cursor, last_sync_millis, "
+        + (version > OFFLINE_CLOCK_VERSION ? "synced_millis" : "0")
+        + " FROM team";
   }
 
   static MetadataRow readMetadata(SqlConnection connection, int version) {

@@ -117,8 +117,9 @@ public final class SqliteStorage implements Storage {
     return new Contents(
         Schema.readMetadata(connection, schemaVersion),
         connection.query(
-            "SELECT * FROM team",
-            row -> new TeamRow(row.getString(1), row.findString(2), row.getLong(3))),
+            Schema.selectTeams(schemaVersion),
+            row ->
+                new TeamRow(row.getString(1), row.findString(2), row.getLong(3), row.getLong(4))),
         connection.query(
             "SELECT * FROM copy",
             row ->
@@ -190,7 +191,11 @@ public final class SqliteStorage implements Storage {
   @Override
   public void putTeam(TeamRow row) {
     connection.update(
-        "REPLACE INTO team VALUES (?, ?, ?)", row.team(), row.cursor(), row.lastSyncMillis());
+        "REPLACE INTO team VALUES (?, ?, ?, ?)",
+        row.team(),
+        row.cursor(),
+        row.lastSyncMillis(),
+        row.syncedMillis());
   }
 
   @Override

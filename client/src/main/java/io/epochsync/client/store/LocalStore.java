@@ -40,10 +40,20 @@ public final class LocalStore implements ReplicaStore {
     final Map<String, PatientCopy> partialStates = new HashMap<>();
     @Nullable String cursor;
     long lastSyncMillis;
+    long syncedMillis;
+
+    /**
+     * The priority patients that have been current since {@code syncedMillis}. It is not stored.
+     */
+    final Map<String, Long> syncedMillisByPatient = new HashMap<>();
   }
 
   private static final class Cache {
     final Map<String, Team> teams = new TreeMap<>();
+
+    /** The copies and partial states of all teams. */
+    final Map<String, List<PatientCopy>> copiesByPatient = new HashMap<>();
+
     final Set<String> purgedPatients = new HashSet<>();
     final Map<String, Set<String>> purgedRecords = new HashMap<>();
     final Set<PatientCopy> dirtyCopies = new LinkedHashSet<>();
@@ -58,6 +68,16 @@ public final class LocalStore implements ReplicaStore {
 
     Team getOrCreateTeam(String team) {
       return teams.computeIfAbsent(team, unused -> new Team());
+    }
+
+    PatientCopy addCopy(Storage.CopyRow row) {
+      PatientCopy copy = new PatientCopy(row);
+      copiesByPatient.computeIfAbsent(row.patient(), unused -> new ArrayList<>(1)).add(copy);
+      return copy;
+    }
+
+    List<PatientCopy> listCopies(String patient) {
+      return new ArrayList<>(copiesByPatient.getOrDefault(patient, Collections.emptyList()));
     }
 
     boolean addPurge(Storage.PurgeRow row) {
@@ -180,6 +200,10 @@ public final class LocalStore implements ReplicaStore {
     return new ArrayList<>(getCache().teams.keySet());
   }
 
+  public boolean hasTeam(String team) {
+    return getCache().teams.containsKey(team);
+  }
+
   public long getLastSyncMillis(String team) {
     Team entry = getCache().teams.get(team);
     return entry == null ? 0 : entry.lastSyncMillis;
@@ -188,7 +212,40 @@ public final class LocalStore implements ReplicaStore {
   public void setLastSyncMillis(String team, long lastSyncMillis) {
     Team entry = getCache().getOrCreateTeam(team);
     entry.lastSyncMillis = lastSyncMillis;
-    storage.putTeam(new Storage.TeamRow(team, entry.cursor, lastSyncMillis));
+    putTeam(team, entry);
+  }
+
+  /** Returns the wall-clock time of the last request that made {@code team} current, or 0. */
+  public long getSyncedMillis(String team) {
+    Team entry = getCache().teams.get(team);
+    return entry == null ? 0 : entry.syncedMillis;
+  }
+
+  /** As {@link #getSyncedMillis(String)}, for the team's copy of {@code patient}. */
+  public long getSyncedMillis(String team, String patient) {
+    Team entry = getCache().teams.get(team);
+    return entry == null
+        ? 0
+        : entry.syncedMillisByPatient.getOrDefault(patient, entry.syncedMillis);
+  }
+
+  public void setSyncedMillis(String team, long syncedMillis) {
+    Team entry = getCache().getOrCreateTeam(team);
+    entry.syncedMillisByPatient.clear();
+    if (entry.syncedMillis != syncedMillis) {
+      entry.syncedMillis = syncedMillis;
+      putTeam(team, entry);
+    }
+  }
+
+  /** Records in memory that a request at {@code syncedMillis} has made one copy current. */
+  public void setSyncedMillis(String team, String patient, long syncedMillis) {
+    getCache().getOrCreateTeam(team).syncedMillisByPatient.put(patient, syncedMillis);
+  }
+
+  public int countPatients(String team) {
+    Team entry = getCache().teams.get(team);
+    return entry == null ? 0 : entry.copies.size();
   }
 
   public List<String> listPatients(String team) {
@@ -198,13 +255,9 @@ public final class LocalStore implements ReplicaStore {
 
   /** Returns the patient's complete copies in ascending order of team. */
   public List<PatientCopy> getCopies(String patient) {
-    List<PatientCopy> copies = new ArrayList<>(1);
-    for (Team team : getCache().teams.values()) {
-      PatientCopy copy = team.copies.get(patient);
-      if (copy != null) {
-        copies.add(copy);
-      }
-    }
+    List<PatientCopy> copies = getCache().listCopies(patient);
+    copies.removeIf(copy -> copy.isPartial);
+    copies.sort(Comparator.comparing(PatientCopy::getTeam));
     return copies;
   }
 
@@ -244,7 +297,7 @@ public final class LocalStore implements ReplicaStore {
   public void setCursor(String team, @Nullable String cursor) {
     Team entry = getCache().getOrCreateTeam(team);
     entry.cursor = cursor;
-    storage.putTeam(new Storage.TeamRow(team, cursor, entry.lastSyncMillis));
+    putTeam(team, entry);
   }
 
   @Override
@@ -259,6 +312,7 @@ public final class LocalStore implements ReplicaStore {
     Map<String, PatientCopy> copies = getCache().getOrCreateTeam(team).copies;
     copies.values().forEach(this::markOlderCopies);
     deleteCopies(copies);
+    setSyncedMillis(team, 0);
     removePartialStates(team);
   }
 
@@ -270,6 +324,7 @@ public final class LocalStore implements ReplicaStore {
   @Override
   public void removePatient(String team, String patient) {
     Team entry = getCache().getOrCreateTeam(team);
+    entry.syncedMillisByPatient.remove(patient);
     markOlderCopies(entry.copies.get(patient));
     deleteCopy(entry.copies.remove(patient));
     deleteCopy(entry.partialStates.remove(patient));
@@ -314,9 +369,9 @@ public final class LocalStore implements ReplicaStore {
   @Override
   public void purgeRecord(String patient, String record) {
     if (addPurge(new Storage.PurgeRow(patient, record))) {
-      for (Team team : getCache().teams.values()) {
-        markForRecordPurge(team.copies.get(patient), record);
-        markForRecordPurge(team.partialStates.get(patient), record);
+      for (PatientCopy copy : getCache().listCopies(patient)) {
+        copy.purgeRecord(record);
+        getCache().dirtyCopies.add(copy);
       }
     }
   }
@@ -396,6 +451,11 @@ public final class LocalStore implements ReplicaStore {
   }
 
   @Override
+  public void discardState(String team, String patient) {
+    deleteCopy(getCache().getOrCreateTeam(team).partialStates.remove(patient));
+  }
+
+  @Override
   public void completeState(String team, String patient, long throughVersion) {
     Team entry = getCache().getOrCreateTeam(team);
     PatientCopy state = Objects.requireNonNull(entry.partialStates.remove(patient));
@@ -444,10 +504,7 @@ public final class LocalStore implements ReplicaStore {
         removed.patient,
         new RemovedCopy(removed.isBelowMinVersion() ? null : removed.team, minVersion),
         (earlier, later) -> earlier.minVersion > later.minVersion ? earlier : later);
-    for (Team team : getCache().teams.values()) {
-      raiseMinVersion(team.copies.get(removed.patient), minVersion);
-      raiseMinVersion(team.partialStates.get(removed.patient), minVersion);
-    }
+    getCache().listCopies(removed.patient).forEach(copy -> raiseMinVersion(copy, minVersion));
   }
 
   /** Makes {@code copy} remember {@code minVersion}, and that of another team's removed copy. */
@@ -462,8 +519,8 @@ public final class LocalStore implements ReplicaStore {
     }
   }
 
-  private void raiseMinVersion(@Nullable PatientCopy copy, long minVersion) {
-    if (copy != null && copy.getMinVersion() < minVersion) {
+  private void raiseMinVersion(PatientCopy copy, long minVersion) {
+    if (copy.getMinVersion() < minVersion) {
       copy.raiseMinVersion(minVersion);
       getCache().dirtyCopies.add(copy);
       runAfterCommit(() -> hasNewOutdatedCopy = true);
@@ -485,16 +542,15 @@ public final class LocalStore implements ReplicaStore {
     return isNew;
   }
 
-  private void markForRecordPurge(@Nullable PatientCopy copy, String record) {
-    if (copy != null) {
-      copy.purgeRecord(record);
-      getCache().dirtyCopies.add(copy);
-    }
+  private void putTeam(String team, Team entry) {
+    storage.putTeam(
+        new Storage.TeamRow(team, entry.cursor, entry.lastSyncMillis, entry.syncedMillis));
   }
 
   private PatientCopy createCopy(String team, String patient, boolean isPartial) {
-    return new PatientCopy(
-        new Storage.CopyRow(getCache().nextCopyId++, team, patient, isPartial, 0, 0, 0, 0));
+    return getCache()
+        .addCopy(
+            new Storage.CopyRow(getCache().nextCopyId++, team, patient, isPartial, 0, 0, 0, 0));
   }
 
   private void deleteCopies(Map<String, PatientCopy> copies) {
@@ -505,6 +561,12 @@ public final class LocalStore implements ReplicaStore {
   private void deleteCopy(@Nullable PatientCopy copy) {
     if (copy != null) {
       getCache().dirtyCopies.remove(copy);
+      List<PatientCopy> copies =
+          Objects.requireNonNull(getCache().copiesByPatient.get(copy.patient));
+      copies.remove(copy);
+      if (copies.isEmpty()) {
+        getCache().copiesByPatient.remove(copy.patient);
+      }
       storage.deleteSegments(copy.id);
       storage.deleteCopy(copy.id);
       storage.requestErasure();
@@ -526,10 +588,11 @@ public final class LocalStore implements ReplicaStore {
       Team team = loaded.getOrCreateTeam(row.team());
       team.cursor = row.cursor();
       team.lastSyncMillis = row.lastSyncMillis();
+      team.syncedMillis = row.syncedMillis();
     }
     for (Storage.CopyRow row : contents.copies()) {
       Team team = loaded.getOrCreateTeam(row.team());
-      (row.isPartial() ? team.partialStates : team.copies).put(row.patient(), new PatientCopy(row));
+      (row.isPartial() ? team.partialStates : team.copies).put(row.patient(), loaded.addCopy(row));
       loaded.nextCopyId = Math.max(loaded.nextCopyId, row.id() + 1);
     }
     contents.purges().forEach(loaded::addPurge);

@@ -18,8 +18,9 @@ public interface Storage extends AutoCloseable {
    *
    * @param lastSyncMillis the offline clock's time at the last request that returned all of the
    *     team's removals, or 0
+   * @param syncedMillis the wall-clock time of the last request that made the team current, or 0
    */
-  record TeamRow(String team, @Nullable String cursor, long lastSyncMillis) {}
+  record TeamRow(String team, @Nullable String cursor, long lastSyncMillis, long syncedMillis) {}
 
   /**
    * One team's copy of a patient, or a partly received state. Its records are its segments.

@@ -83,6 +83,9 @@ public final class RequestEncoder {
     if (request.isSinglePage()) {
       output.writeRaw(toBytes(",\"isSinglePage\":true"));
     }
+    if (request.hasPriorityPatients()) {
+      writeStrings(request.priorityPatients(), output.writeRaw(toBytes(",\"priorityPatients\":")));
+    }
     if (request.follow()) {
       output.writeRaw(toBytes(",\"follow\":true"));
     }

@@ -102,6 +102,12 @@ public final class ResponseDecoder {
     return readArrayMember(body, "held", ResponseDecoder::readAwaitingWrite);
   }
 
+  /** Returns the {@code capabilities} of a team list. Release 0.4.0 names none. */
+  public static List<String> decodeCapabilities(byte[] body) {
+    List<String> names = findArrayMember(body, "capabilities", ResponseDecoder::readString);
+    return names == null ? Collections.emptyList() : names;
+  }
+
   public static List<TeamRoute> decodeTeams(byte[] body) {
     return readArrayMember(body, "teams", ResponseDecoder::readTeam);
   }

@@ -1,6 +1,7 @@
 package io.epochsync.cluster.api;
 
 import io.epochsync.protocol.ApiException;
+import io.epochsync.protocol.Backlog;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 public interface ResponseChannel {
   /** Starts to send {@code transmission}. The next one follows only after its {@code onWritten}. */
   void send(Transmission transmission);
+
+  /** Sets the totals that the response's head has, unless that was already sent. */
+  default void setBacklog(Backlog backlog) {}
 
   /** If a page with record data has not started, finishes it as {@code WITHDRAWN}. */
   void withdraw();

@@ -36,7 +36,7 @@ public record PagePlan(
   /** One frame of a page. */
   public sealed interface Part {}
 
-  /** Removals or resyncs. */
+  /** Removals, resyncs or a priority event. */
   public record Notices(List<Event> events) implements Part {}
 
   /** A few changes, which each reader gets uncompressed. */
@@ -103,6 +103,12 @@ public record PagePlan(
                       resumeAfter,
                       source.getVersion())));
     }
+  }
+
+  public boolean endsWithPriorityEvent() {
+    return !parts.isEmpty()
+        && parts.getLast() instanceof Notices notices
+        && notices.events().getLast() instanceof Event.Priority;
   }
 
   public boolean isEmpty() {

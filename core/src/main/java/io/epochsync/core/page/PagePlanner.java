@@ -121,18 +121,48 @@ public final class PagePlanner {
     return createPlan(!isComplete || offset < team.getFeed().getHeadOffset(), 0);
   }
 
+  /**
+   * Plans the removals, any resync and, if they all fit, the states of {@code patients} at the head
+   * of the feed. Those states advance no stamp, so the ordinary pages still deliver everything.
+   */
+  public PagePlan planPriorityPage(StartPosition start, List<String> patients) {
+    boolean hasAllRemovals = planStart(start);
+    long headOffset = team.getFeed().getHeadOffset();
+    if (hasAllRemovals) {
+      PrioritySelection selection =
+          PrioritySelection.select(
+              team, createCursor(), patients, budget, this::estimateStateBytes);
+      for (PatientCopy copy : selection.states()) {
+        // Only the state of a gained patient is worth the memory of a block.
+        boolean isGained = copy.getAdmission().epoch() > gainEpoch;
+        parts.add(
+            new PagePlan.SharedFrame(
+                Frame.Type.STATE, 0, new StateBuild(team, copy, headOffset, !isGained)));
+        statePatients.add(copy.getPatient());
+        plannedBytes += estimateStateBytes(copy);
+      }
+      addNotices(List.of(selection.event()));
+    }
+    firstChangeOffset = offset;
+    return createPlan(
+        !hasAllRemovals || scan != null || gainEpoch < accessEpoch || offset < headOffset, 0);
+  }
+
   /** Plans every stage before the changes, and returns whether they all fit in the page. */
   private boolean planStates(StartPosition start) {
-    boolean hasAllRemovals =
-        switch (start) {
-          case StartPosition.Head _ -> startAtHead();
-          case StartPosition.Beginning _ ->
-              startTeamResync(
-                  new Event.Resync(ResyncReason.INITIAL_SYNC, null, "the request has no cursor"));
-          case StartPosition.Invalid invalid -> startTeamResync(createInvalidCursorResync(invalid));
-          case StartPosition.At at -> resume(at.cursor());
-        };
-    return hasAllRemovals && planScan() && planGains();
+    return planStart(start) && planScan() && planGains();
+  }
+
+  /** Plans the removals and any resync, and returns whether all removals fit in the page. */
+  private boolean planStart(StartPosition start) {
+    return switch (start) {
+      case StartPosition.Head _ -> startAtHead();
+      case StartPosition.Beginning _ ->
+          startTeamResync(
+              new Event.Resync(ResyncReason.INITIAL_SYNC, null, "the request has no cursor"));
+      case StartPosition.Invalid invalid -> startTeamResync(createInvalidCursorResync(invalid));
+      case StartPosition.At at -> resume(at.cursor());
+    };
   }
 
   /** Returns a page with only the removals that {@code start} lacks, or null if it lacks none. */
@@ -351,8 +381,7 @@ public final class PagePlanner {
         partialState != null && partialState.admissionEpoch() == copy.getAdmission().epoch()
             ? partialState
             : null;
-    long stateBytes =
-        budget.estimator.estimateBytes(copy.getRecordBytesBound() + NOTICE_RAW_BYTES, 1);
+    long stateBytes = estimateStateBytes(copy);
     if (hasRecordData && plannedBytes + stateBytes > budget.targetBytes) {
       return false;
     }
@@ -379,6 +408,10 @@ public final class PagePlanner {
     }
     advance.run();
     return chunk == null;
+  }
+
+  private long estimateStateBytes(PatientCopy copy) {
+    return budget.estimator.estimateBytes(copy.getRecordBytesBound() + NOTICE_RAW_BYTES, 1);
   }
 
   private boolean planChanges() {

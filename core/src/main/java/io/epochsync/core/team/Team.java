@@ -138,6 +138,10 @@ public final class Team extends Persistent {
     return sortedUsers.tailSet(user, false).stream().map(members::get);
   }
 
+  public long getPatientCount() {
+    return patientCount;
+  }
+
   public long getAccessEpoch() {
     return accessEpoch;
   }

@@ -6,12 +6,15 @@ import io.epochsync.core.cursor.Cursor;
 import io.epochsync.core.cursor.StartPosition;
 import io.epochsync.core.model.Author;
 import io.epochsync.core.model.TeamRef;
+import io.epochsync.core.page.PagePlan;
+import io.epochsync.core.page.PagePlanner;
 import io.epochsync.protocol.Event;
 import io.epochsync.protocol.Limits;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** A tablet's copy of one team. It follows the protocol's rules, and fails the test on a gap. */
@@ -76,8 +79,19 @@ public final class TestReader {
 
   /** Plans a page on {@code replica}. */
   public Pull startPull(TestReplica replica) {
+    return startPull(replica, planner -> planner.planPage(position));
+  }
+
+  public TestReplica.BuiltPage pullPriorityPage(List<String> priorityPatients) {
+    return startPull(
+            cluster.getLeader(team),
+            planner -> planner.planPriorityPage(position, priorityPatients))
+        .finishPage();
+  }
+
+  private Pull startPull(TestReplica replica, Function<PagePlanner, PagePlan> planner) {
     Supplier<TestReplica.BuiltPage> builder =
-        replica.planPage(team.name(), author, position, pageBytes);
+        replica.planPage(team.name(), author, pageBytes, planner);
     return () -> {
       TestReplica.BuiltPage page = builder.get();
       page.events().forEach(this::applyEvent);
@@ -104,6 +118,8 @@ public final class TestReader {
               + " v"
               + state.version();
       case Event.Change change -> "change " + change.patient() + " v" + change.version();
+      case Event.Priority priority ->
+          "priority " + priority.current() + " skipped " + priority.skipped();
     };
   }
 
@@ -123,6 +139,7 @@ public final class TestReader {
       }
       case Event.State state -> applyState(state);
       case Event.Change change -> applyChange(change);
+      case Event.Priority _ -> {}
     }
   }
 
@@ -136,6 +153,12 @@ public final class TestReader {
   }
 
   private void applyState(Event.State state) {
+    if (state.first() && state.last()) {
+      PatientModel whole = new PatientModel(state.version());
+      whole.applyOperations(state.records());
+      putPatient(state.patient(), whole);
+      return;
+    }
     if (state.first()) {
       partialPatient = state.patient();
       partialState = new PatientModel(state.version());
@@ -144,9 +167,14 @@ public final class TestReader {
     assertThat(state.version()).isEqualTo(partialState.getVersion());
     partialState.applyOperations(state.records());
     if (state.last()) {
-      patients.put(partialPatient, partialState);
+      putPatient(partialPatient, partialState);
       partialPatient = null;
     }
+  }
+
+  private void putPatient(String patient, PatientModel state) {
+    patients.merge(
+        patient, state, (stored, _) -> state.getVersion() < stored.getVersion() ? stored : state);
   }
 
   private void applyChange(Event.Change change) {

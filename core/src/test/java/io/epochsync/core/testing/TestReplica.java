@@ -7,7 +7,6 @@ import io.epochsync.core.command.Command;
 import io.epochsync.core.command.CommandResult;
 import io.epochsync.core.command.LogEntry;
 import io.epochsync.core.cursor.Cursor;
-import io.epochsync.core.cursor.StartPosition;
 import io.epochsync.core.directory.Directory;
 import io.epochsync.core.memory.NativeMemory;
 import io.epochsync.core.memory.Payload;
@@ -39,6 +38,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
@@ -126,15 +126,16 @@ public final class TestReplica implements BuildCache, PartitionListener {
   }
 
   /** Plans a page and creates its jobs. The result runs them, as a worker does later. */
-  Supplier<BuiltPage> planPage(String team, Author reader, StartPosition start, int pageBytes) {
+  Supplier<BuiltPage> planPage(
+      String team, Author reader, int pageBytes, Function<PagePlanner, PagePlan> planner) {
     applyLog();
     PagePlan plan =
-        new PagePlanner(
+        planner.apply(
+            new PagePlanner(
                 partition,
                 partition.findTeam(team),
                 reader,
-                new PagePlanner.Budget(pageBytes, pageBytes, SizeEstimator.BINARY))
-            .planPage(start);
+                new PagePlanner.Budget(pageBytes, pageBytes, SizeEstimator.BINARY)));
     List<Supplier<Frame>> frames = plan.parts().stream().map(this::prepareFrame).toList();
     var image = plan.chunk() == null ? null : prepareBuild(plan.chunk().image());
     return () -> {

@@ -24,6 +24,7 @@ import io.epochsync.server.json.PushFormat;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.EnumMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -195,6 +196,20 @@ final class SyncRoutes {
     return request.getCaller().withClient(client);
   }
 
+  private static List<String> parsePriorityPatients(Parameters body) {
+    if (!body.hasMember("priorityPatients")) {
+      return List.of();
+    }
+    List<String> patients =
+        body.getIdentifiersWithDuplicates("priorityPatients", Limits.MAX_PRIORITY_PATIENTS);
+    if (patients.isEmpty() || new HashSet<>(patients).size() < patients.size()) {
+      throw new ApiException(
+          ErrorCode.INVALID_REQUEST,
+          "priorityPatients must have at least one ID, and no duplicate");
+    }
+    return patients;
+  }
+
   private void pullPages(Request request, ResponseChannel channel) {
     Parameters body =
         request.parseBody(
@@ -206,6 +221,7 @@ final class SyncRoutes {
             "store",
             "isErasurePending",
             "isSinglePage",
+            "priorityPatients",
             "user",
             "device");
     Caller caller = identifyReader(request, body);
@@ -235,7 +251,14 @@ final class SyncRoutes {
             body.getFlag("follow"),
             body.hasMember("store") ? body.getIdentifier("store") : null,
             body.getFlag("isErasurePending"),
-            body.getFlag("isSinglePage"));
+            body.getFlag("isSinglePage"),
+            parsePriorityPatients(body));
+    if (pull.hasPriorityPatients()
+        && (pull.follow() || pull.fromHead() || pull.waitSeconds() > 0)) {
+      throw new ApiException(
+          ErrorCode.INVALID_REQUEST,
+          "priorityPatients cannot be combined with follow, from or waitSeconds");
+    }
     service.get().pull(caller, pull, selectEncoding(request), channel);
   }
 

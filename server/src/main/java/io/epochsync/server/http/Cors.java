@@ -49,6 +49,6 @@ record Cors(List<String> allowedOrigins, Supplier<List<String>> nodeUrls) {
   private static String formatHeaders(String origin) {
     return "access-control-allow-origin: "
         + origin
-        + "\r\naccess-control-expose-headers: date, retry-after, epochsync-history\r\n";
+        + "\r\naccess-control-expose-headers: date, retry-after, epochsync-history, epochsync-backlog\r\n";
   }
 }

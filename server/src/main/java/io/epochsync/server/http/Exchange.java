@@ -215,7 +215,7 @@ final class Exchange {
           route.getName() + " needs HTTP/1.1, because its response is chunked");
     }
     HttpSyntax.requireIdentityEncoding(head);
-    int limitBytes = isGated ? Admission.SMALL_BODY_BYTES : Limits.MAX_REQUEST_BYTES;
+    int limitBytes = isGated ? Limits.MAX_PULL_BODY_BYTES : Limits.MAX_REQUEST_BYTES;
     long declaredBytes = HttpUtil.getContentLength(head, (long) limitBytes);
     requireBodySize(declaredBytes, limitBytes);
     if (route.isAdminChange()) {
@@ -272,7 +272,7 @@ final class Exchange {
       // The buffer grows with the received bytes, so that a declared length reserves little.
       int capacity =
           (int) Math.min(admitted.maxBodyBytes, Math.max(INITIAL_BODY_BYTES, 2 * receivedBytes));
-      // A request without a token has none, and only a small body.
+      // A request without a token has none, and at most the body of a pull.
       if (reservation != null) {
         reservation.reserveBody(capacity);
       }

@@ -7,6 +7,7 @@ import io.epochsync.cluster.api.PageFrame;
 import io.epochsync.cluster.api.ResponseChannel;
 import io.epochsync.cluster.api.Transmission;
 import io.epochsync.protocol.ApiException;
+import io.epochsync.protocol.Backlog;
 import io.epochsync.protocol.Frame;
 import io.epochsync.server.json.GatedJson;
 import java.nio.charset.StandardCharsets;
@@ -30,6 +31,7 @@ final class GatedChannel implements ResponseChannel {
 
   private static final int MAX_FRAMING_BYTES = 1 << 10;
 
+  private static final String CHUNKED_HEADER = "transfer-encoding: chunked\r\n";
   private static final byte[] CHUNK_END = "\r\n".getBytes(StandardCharsets.US_ASCII);
   private static final byte[] LAST_CHUNK = "0\r\n\r\n".getBytes(StandardCharsets.US_ASCII);
 
@@ -47,6 +49,7 @@ final class GatedChannel implements ResponseChannel {
   private boolean isHeadWritten;
   private boolean isEnded;
   private @Nullable ApiException pendingError;
+  private volatile @Nullable Backlog backlog;
 
   GatedChannel(
       Exchange exchange, HttpConnection connection, ServerContext server, Request request) {
@@ -60,6 +63,11 @@ final class GatedChannel implements ResponseChannel {
   @Override
   public @Nullable String findAdministrator() {
     return administrator;
+  }
+
+  @Override
+  public void setBacklog(Backlog newBacklog) {
+    backlog = newBacklog;
   }
 
   @Override
@@ -257,13 +265,18 @@ final class GatedChannel implements ResponseChannel {
     buffers.add(OutputPart.of(CHUNK_END));
     if (!isHeadWritten) {
       isHeadWritten = true;
-      buffers.addFirst(
-          OutputPart.of(
-              exchange.startResponse(200, contentType, "transfer-encoding: chunked\r\n")));
+      buffers.addFirst(OutputPart.of(exchange.startResponse(200, contentType, formatHeaders())));
     }
     if (isEnded) {
       buffers.add(OutputPart.of(LAST_CHUNK));
     }
+  }
+
+  private String formatHeaders() {
+    Backlog totals = backlog;
+    return totals == null
+        ? CHUNKED_HEADER
+        : CHUNKED_HEADER + "epochsync-backlog: " + totals.formatHeaderValue() + "\r\n";
   }
 
   private void completeCurrent() {

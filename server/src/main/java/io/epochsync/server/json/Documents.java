@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.epochsync.cluster.api.GatedResponse;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ErrorCode;
+import io.epochsync.protocol.PullRequest;
 import io.epochsync.protocol.TeamRoute;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -95,7 +96,12 @@ public final class Documents {
       }
       output.writeSymbol(']').writeSymbol('}');
     }
-    return output.writeSymbol(']').writeSymbol('}').toByteArray();
+    output.writeSymbol(']').writeName("capabilities").writeSymbol('[');
+    return output
+        .writeString(PullRequest.PRIORITY_CAPABILITY)
+        .writeSymbol(']')
+        .writeSymbol('}')
+        .toByteArray();
   }
 
   /** Returns the text before the first record of {@code patient}. */

@@ -90,7 +90,18 @@ final class EventWriter {
             .writeMember("reason", resync.reason().getWireName())
             .writeMember("detail", resync.detail());
       }
+      case Event.Priority priority -> {
+        writeStrings(
+            output.writeMember("type", "priority").writeName("current"), priority.current());
+        writeStrings(output.writeName("skipped"), priority.skipped());
+      }
     }
+  }
+
+  private static void writeStrings(JsonOutput output, List<String> texts) {
+    output.writeSymbol('[');
+    texts.forEach(text -> output.writeSeparator().writeString(text));
+    output.writeSymbol(']');
   }
 
   private static JsonOutput startRemoval(

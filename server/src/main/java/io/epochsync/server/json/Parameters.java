@@ -85,10 +85,12 @@ public final class Parameters {
 
   /** Returns the distinct elements of an array of identifiers, in order. */
   public List<String> getIdentifiers(String name, int maxCount) {
-    return getArray(name, maxCount, input -> input.readIdentifier("each element of " + name))
-        .stream()
-        .distinct()
-        .toList();
+    return getIdentifiersWithDuplicates(name, maxCount).stream().distinct().toList();
+  }
+
+  /** Returns all elements of an array of identifiers, in order. */
+  public List<String> getIdentifiersWithDuplicates(String name, int maxCount) {
+    return getArray(name, maxCount, input -> input.readIdentifier("each element of " + name));
   }
 
   /** Returns the elements of an array of identifiers, separated by spaces. */

@@ -13,6 +13,7 @@ import io.epochsync.protocol.Page;
 import io.epochsync.protocol.PullRequest;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 
 /** Checks the pages of one pull against what its cursor stands for (I2, I3, I7, I8, I9). */
 final class PullChecker implements ResponseChecker {
@@ -24,6 +25,11 @@ final class PullChecker implements ResponseChecker {
   private final Author reader;
   private final long requestTime;
   private final boolean acceptsChanges;
+  private final List<String> priorityPatients;
+
+  /** The states of a priority page. The ordinary pages after it must not rely on them. */
+  private final Map<String, Long> priorityVersions = new TreeMap<>();
+
   private String cursor;
   private String nextCursor;
   private ReaderState state;
@@ -41,6 +47,7 @@ final class PullChecker implements ResponseChecker {
     access = checkers.access();
     content = new ContentChecker(checkers, this);
     team = request.team();
+    priorityPatients = request.priorityPatients();
     cursor = request.cursor();
     requestTime = checkers.violations().scheduler().getTimeMicros();
   }
@@ -51,6 +58,7 @@ final class PullChecker implements ResponseChecker {
         ((GatedResponse.Frames) response).frames().stream().map(PageFrame::toFrame).toList();
     FenceChecker fence = new FenceChecker(checkers, this);
     state = cursor == null ? new ReaderState() : statesByCursor.get(cursor).copy();
+    priorityVersions.clear();
     boolean hasData = false;
     for (Frame frame : frames.subList(0, frames.size() - 1)) {
       // The changes that the reader is told to skip are on the wire too.
@@ -111,7 +119,9 @@ final class PullChecker implements ResponseChecker {
           "I2: a change precedes the latest admission of its patient",
           change);
     }
-    return event instanceof Event.State || event instanceof Event.Change;
+    return event instanceof Event.State
+        || event instanceof Event.Change
+        || event instanceof Event.Priority;
   }
 
   private void applyEvent(Event event) {
@@ -134,8 +144,18 @@ final class PullChecker implements ResponseChecker {
               "I7: a removal has no cause",
               removal);
       case Event.Resync resync -> applyResync(resync);
+      case Event.State whole when !priorityPatients.isEmpty() -> {
+        require(
+            whole.first() && whole.last() && priorityPatients.contains(whole.patient()),
+            "a priority page has a split or unrequested state",
+            whole);
+        checkers.statistics().countEvent("priority states");
+        priorityVersions.put(whole.patient(), whole.version());
+      }
       case Event.State chunk -> applyChunk(chunk);
+      case Event.Priority priority -> checkPriorityEvent(priority);
       case Event.Change change -> {
+        require(priorityPatients.isEmpty(), "a priority page has a change", change);
         require(
             change.offset() > state.lastOffset, "I9: a change is repeated or out of order", change);
         require(
@@ -145,6 +165,23 @@ final class PullChecker implements ResponseChecker {
         state.lastOffset = change.offset();
         state.versions.merge(change.patient(), change.version(), Math::max);
       }
+    }
+  }
+
+  private void checkPriorityEvent(Event.Priority priority) {
+    checkers.statistics().countEvent("priority pages");
+    require(
+        priorityPatients.containsAll(priority.current())
+            && priorityPatients.containsAll(priority.skipped())
+            && priority.current().size() + priority.skipped().size() > 0,
+        "a priority event lists no patient, or an unrequested one",
+        priority);
+    for (String patient : priority.current()) {
+      require(
+          priorityVersions.getOrDefault(patient, state.versions.getOrDefault(patient, -1L))
+              >= checkers.writes().getVersionAcknowledgedBefore(patient, requestTime),
+          "I3: a current priority patient lacks an acknowledged write",
+          patient);
     }
   }
 

@@ -3,6 +3,7 @@ package io.epochsync.simulation.workload;
 import io.epochsync.client.ClientConfig;
 import io.epochsync.client.ClientRuntime;
 import io.epochsync.client.Edit;
+import io.epochsync.client.PatientView;
 import io.epochsync.client.SyncClient;
 import io.epochsync.client.SyncListener;
 import io.epochsync.client.ViewVersion;
@@ -58,6 +59,7 @@ public final class Tablet implements SyncListener {
   private final double holdProbability;
   private SyncClient client;
   private long clockErrorMillis;
+  private boolean hasHadWrongClock;
   private boolean isLinkFaulty;
   private boolean isFollowing;
 
@@ -133,6 +135,7 @@ public final class Tablet implements SyncListener {
         choices.drawBoolean(0.5)
             ? 0
             : choices.random().nextLong(-MAX_CLOCK_ERROR_MILLIS, MAX_CLOCK_ERROR_MILLIS);
+    hasHadWrongClock |= clockErrorMillis != 0;
     openClient();
   }
 
@@ -210,6 +213,28 @@ public final class Tablet implements SyncListener {
                         version,
                         expected);
               });
+    }
+  }
+
+  /** A view has every write that was acknowledged before its {@code syncedAt}. */
+  @Override
+  public void onPatientsChanged(Set<String> patients) {
+    for (String patient : hasHadWrongClock ? Set.<String>of() : patients) {
+      PatientView view = client.getPatient(patient).orElse(null);
+      if (view != null && view.syncedAt() != null) {
+        long ageMillis = cluster.getWallMillis() - view.syncedAt().toEpochMilli();
+        long syncTime = (cluster.getScheduler().getTimeMillis() - ageMillis) * 1000;
+        checkers.statistics().countEvent("checked sync times");
+        checkers
+            .violations()
+            .require(
+                view.version().getNumber()
+                    >= checkers.writes().getVersionAcknowledgedBefore(patient, syncTime),
+                "I3: a view lacks a write that was acknowledged before its syncedAt",
+                author,
+                view,
+                syncTime);
+      }
     }
   }
 

@@ -126,9 +126,7 @@ final class TabletRuntime implements Transport, Scheduler {
                   new ApiException(ErrorCode.HISTORY_CHANGED, "the history is " + history)));
     } else if (request.body() == null) {
       forwardResponse(
-          cluster.listTeams(node, author),
-          teams -> Documents.encode(Map.of("teams", teams)),
-          handler);
+          cluster.listTeams(node, author), teams -> Documents.encodeTeamRoutes(teams), handler);
     } else if (request.path().equals(RequestEncoder.PUSH_PATH)) {
       Push push = PushFormat.BINARY.parse(request.body());
       // A delayed push can arrive after the client has repeated it.
@@ -198,12 +196,14 @@ final class TabletRuntime implements Transport, Scheduler {
   private static PullRequest parsePull(Request request) {
     JsonNode body = parseBody(request);
     return new PullRequest(
-        request.path().split("/")[3],
-        body.path("cursor").textValue(),
-        false,
-        body.path("maxBytes").asInt(Limits.DEFAULT_PAGE_BYTES),
-        body.path("waitSeconds").asInt(),
-        body.path("follow").asBoolean());
+            request.path().split("/")[3],
+            body.path("cursor").textValue(),
+            false,
+            body.path("maxBytes").asInt(Limits.DEFAULT_PAGE_BYTES),
+            body.path("waitSeconds").asInt(),
+            body.path("follow").asBoolean())
+        .withPriorityPatients(
+            body.path("priorityPatients").valueStream().map(JsonNode::asText).toList());
   }
 
   private static JsonNode parseBody(Request request) {

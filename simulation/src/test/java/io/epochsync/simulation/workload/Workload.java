@@ -212,6 +212,9 @@ public final class Workload {
 
   private void changeConnectivity() {
     Tablet tablet = choices.selectElement(tablets);
+    tablet
+        .getClient()
+        .setPriorityPatients(choices.selectElements(livePatients, choices.random().nextInt(4)));
     switch (choices.random().nextInt(8)) {
       case 0 -> tablet.restartClient();
       case 1 -> tablet.setFollowing(false);

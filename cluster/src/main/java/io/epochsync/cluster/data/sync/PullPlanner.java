@@ -9,8 +9,10 @@ import io.epochsync.core.model.Hashes;
 import io.epochsync.core.page.PagePlan;
 import io.epochsync.core.page.PagePlanner;
 import io.epochsync.core.partition.Partition;
+import io.epochsync.core.team.Feed;
 import io.epochsync.core.team.SizeEstimator;
 import io.epochsync.core.team.Team;
+import io.epochsync.protocol.Backlog;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -78,8 +80,11 @@ final class PullPlanner {
   }
 
   PagePlan planDataPage(Team team, StartPosition position) {
-    return pull.isOutdated()
-        ? createPlanner(team).planForOutdatedClient(position)
+    if (pull.isOutdated()) {
+      return createPlanner(team).planForOutdatedClient(position);
+    }
+    return pull.request().hasPriorityPatients()
+        ? createPlanner(team).planPriorityPage(position, pull.request().priorityPatients())
         : createPlanner(team).planPage(position);
   }
 
@@ -102,7 +107,7 @@ final class PullPlanner {
    * Returns the time by which a page is ordered in its queue. The first page of a resync goes
    * ahead, because it makes the tablet drop outdated data. After it, the resyncs of one team run
    * together, so that its states are built once even if the cache cannot hold every team. A page
-   * that lacks only the feed's tail overtakes pages that need whole blocks.
+   * that lacks only the feed's tail or priority states overtakes pages that need whole blocks.
    */
   long selectQueueTime(PagePlan plan, PageBuilder builder, StartPosition position) {
     long nowMillis = loop.getMonotonicMillis();
@@ -114,7 +119,9 @@ final class PullPlanner {
           - Math.floorMod(
               startMillis - hashes.hashText(pull.request().team()), RESYNC_GROUPING_MILLIS);
     }
-    return builder.lacksOnlySlices() ? nowMillis - SMALL_BUILD_ADVANTAGE_MILLIS : nowMillis;
+    return plan.endsWithPriorityEvent() || builder.lacksOnlySlices()
+        ? nowMillis - SMALL_BUILD_ADVANTAGE_MILLIS
+        : nowMillis;
   }
 
   /** Returns the changes and gains after {@code position}, or 0 during a resync. */
@@ -123,6 +130,14 @@ final class PullPlanner {
         ? Math.max(0, team.getFeed().getHeadOffset() - at.cursor().offset())
             + Math.max(0, team.getAccessEpoch() - at.cursor().gainEpoch())
         : 0;
+  }
+
+  /** Returns the totals before {@code plan}. Behind the horizon, states replace the changes. */
+  static Backlog measureBacklog(Team team, PagePlan plan) {
+    long offset = plan.cursor().offset() - plan.changeCount();
+    Feed feed = team.getFeed();
+    return new Backlog(
+        team.getPatientCount(), offset < feed.getHorizon() ? 0 : feed.getHeadOffset() - offset);
   }
 
   /** Returns a page with only the removals that {@code position} lacks, or null. */

@@ -194,7 +194,7 @@ final class PullSession implements GatedTransmission.Sender {
 
   /** Returns whether this is a stream that another replica could continue. */
   boolean isMovable() {
-    return pull.isStream() && pendingMove == null;
+    return pull.isStream() && !pull.request().hasPriorityPatients() && pendingMove == null;
   }
 
   /**
@@ -293,7 +293,10 @@ final class PullSession implements GatedTransmission.Sender {
       awaitEvents();
       return;
     }
-    if (!plan.isResync() && !hasExpired) {
+    if (sentPage == null && !hasExpired) {
+      pull.channel().setBacklog(PullPlanner.measureBacklog(team, plan));
+    }
+    if (!plan.isResync() && !hasExpired && !pull.request().hasPriorityPatients()) {
       backlogEntry.setUnsentEventCount(PullPlanner.countUnsentEvents(team, position));
     }
     PageBuilder builder = new PageBuilder(builds, replica, plan);
@@ -491,6 +494,7 @@ final class PullSession implements GatedTransmission.Sender {
     boolean isLast =
         !pull.isStream()
             || pull.request().isSinglePage()
+            || plan.endsWithPriorityEvent()
             || hasExpired
             || pull.isOutdated()
             || !(plan.hasMore() || isFollowing);
