@@ -6,8 +6,10 @@ import io.epochsync.cluster.control.state.StateCache;
 import io.epochsync.cluster.runtime.RpcTypes;
 import io.epochsync.consensus.PeerRpc;
 import io.epochsync.consensus.RaftHost;
+import io.epochsync.consensus.runtime.Backoff;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
+import io.epochsync.consensus.runtime.Retrier;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,7 +22,6 @@ import org.slf4j.LoggerFactory;
 record LossReporter(EventLoop loop, PeerRpc rpc, StateCache cache, ControllerClient controller) {
   private static final Logger LOGGER = LoggerFactory.getLogger(LossReporter.class);
   private static final long PEER_TIMEOUT_MILLIS = 2_000;
-  private static final long RETRY_MILLIS = 200;
 
   void registerHandler() {
     rpc.registerHandler(
@@ -59,10 +60,7 @@ record LossReporter(EventLoop loop, PeerRpc rpc, StateCache cache, ControllerCli
   }
 
   private void declareLoss(HistoryLoss loss) {
-    Futures.continueOnLoop(
-        loop,
-        controller.declareLoss(loss),
-        _ -> {},
-        _ -> loop.schedule(RETRY_MILLIS, () -> declareLoss(loss)));
+    new Retrier(loop, Backoff.DELIVERY, "The declaration of a lost history")
+        .runUntilSuccess(() -> controller.declareLoss(loss), _ -> false);
   }
 }

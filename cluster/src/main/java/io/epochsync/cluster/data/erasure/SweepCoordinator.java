@@ -3,7 +3,6 @@ package io.epochsync.cluster.data.erasure;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.epochsync.cluster.api.ApiCalls;
 import io.epochsync.cluster.data.replica.CommandQueue;
 import io.epochsync.cluster.data.replica.LeaderTask;
 import io.epochsync.cluster.data.replica.PartitionCall;
@@ -12,8 +11,10 @@ import io.epochsync.cluster.data.routing.PartitionRouter;
 import io.epochsync.cluster.runtime.RpcTypes;
 import io.epochsync.cluster.spi.ClusterView;
 import io.epochsync.consensus.PeerRpc;
+import io.epochsync.consensus.runtime.Backoff;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
+import io.epochsync.consensus.runtime.Retrier;
 import io.epochsync.core.command.Command;
 import io.epochsync.core.directory.Purge;
 import io.epochsync.core.directory.PurgeLedger;
@@ -72,7 +73,7 @@ public final class SweepCoordinator implements LeaderTask {
 
   private static final Logger LOG = LoggerFactory.getLogger(SweepCoordinator.class);
   private static final long BACKLOG_INTERVAL_MILLIS = 60_000;
-  private static final long RETRY_DELAY_MILLIS = 2_000;
+  private static final long FIRST_STEP_DELAY_MILLIS = 2_000;
 
   /** Status calls within this time share one check of the disks, and wait no longer for a node. */
   private static final long STATUS_CHECK_MILLIS = 500;
@@ -86,6 +87,7 @@ public final class SweepCoordinator implements LeaderTask {
   private final PartitionRouter router;
   private final PurgeLedger ledger;
   private final CommandQueue commands;
+  private final Retrier retrier;
   private final long[] erasedPurgeCounts;
 
   /** The nodes that have failed the {@link OldDiskCheck}, until a sweep has ended. */
@@ -103,6 +105,7 @@ public final class SweepCoordinator implements LeaderTask {
   private boolean isSweepRequested;
   private boolean isFullSweepRequested;
   private boolean isClosed;
+  private int failureCount;
 
   /**
    * By partition, the number of erased purges that every disk must have recorded during {@link
@@ -142,7 +145,8 @@ public final class SweepCoordinator implements LeaderTask {
     isSweepRequested = isFullSweepRequested;
     erasedPurgeCounts = new long[view.getPartitionCount()];
     nextBacklogCheckMillis = loop.getMonotonicMillis();
-    scheduleStep(RETRY_DELAY_MILLIS);
+    retrier = new Retrier(loop, Backoff.BACKGROUND, "The erasure sweep");
+    scheduleStep(FIRST_STEP_DELAY_MILLIS);
   }
 
   @Override
@@ -249,10 +253,14 @@ public final class SweepCoordinator implements LeaderTask {
             .thenCompose(_ -> startRequestedSweep())
             .thenCompose(_ -> pollNodes())
             .thenCompose(_ -> storeOldDisks()),
-        _ -> scheduleStep(computeStepDelay()),
+        _ -> {
+          failureCount = 0;
+          scheduleStep(computeStepDelay());
+        },
         failure -> {
-          LOG.warn("Erasure sweeps are waiting: {}", ApiCalls.toApiException(failure).getMessage());
-          scheduleStep(RETRY_DELAY_MILLIS);
+          if (!isClosed) {
+            timer = retrier.scheduleRetry(failure, ++failureCount, this::runStep);
+          }
         });
   }
 

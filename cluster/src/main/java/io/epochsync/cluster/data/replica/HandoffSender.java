@@ -9,9 +9,10 @@ import io.epochsync.cluster.data.admission.FanOutAdmission;
 import io.epochsync.cluster.runtime.RpcTypes;
 import io.epochsync.cluster.spi.ClusterView;
 import io.epochsync.consensus.UnavailableException;
+import io.epochsync.consensus.runtime.Backoff;
 import io.epochsync.consensus.runtime.EventLoop;
-import io.epochsync.consensus.runtime.FailureLog;
 import io.epochsync.consensus.runtime.Futures;
+import io.epochsync.consensus.runtime.Retrier;
 import io.epochsync.core.access.Target;
 import io.epochsync.core.command.Command;
 import io.epochsync.core.command.CommandResult;
@@ -51,11 +52,9 @@ public final class HandoffSender {
   private static final int MIN_CHUNK_BYTES = 64;
   private static final int MAX_CHUNK_BYTES = 256 << 10;
   private static final int CHUNKS_PER_CHECKPOINT_BUDGET = 64;
-  private static final long MAX_SMALL_EXPORT_BYTES = 1 << 20;
+  private static final long MAX_SMALL_HANDOFF_BYTES = 1 << 20;
   private static final int MAX_CONCURRENT_RECIPIENTS = 4;
-  private static final long RETRY_DELAY_MILLIS = 100;
-
-  private static final long SPACE_RETRY_DELAY_MILLIS = 1_000;
+  private static final long STALL_CHECK_INTERVAL_MILLIS = 100;
 
   /** A recipient that has not committed a chunk in this time is stalled. */
   private static final long STALL_MILLIS = 2_000;
@@ -66,7 +65,11 @@ public final class HandoffSender {
   private final AdmissionQueue smallHandoffs;
   private final AdmissionQueue largeHandoffs;
   private final FanOutAdmission fanOutAdmission;
-  private final FailureLog failures;
+  private final Retrier retrier;
+
+  /** For a handoff that waits for disk space. */
+  private final Retrier spaceRetrier;
+
   private final StalledDestinations stalledDestinations;
   private final PartitionReplica replica;
   private final CommandQueue commands;
@@ -95,7 +98,9 @@ public final class HandoffSender {
     this.smallHandoffs = smallHandoffs;
     this.largeHandoffs = largeHandoffs;
     this.fanOutAdmission = fanOutAdmission;
-    failures = new FailureLog(loop, "A handoff of partition " + replica.partition);
+    String task = "A handoff of partition " + replica.partition;
+    retrier = new Retrier(loop, Backoff.DELIVERY, task);
+    spaceRetrier = new Retrier(loop, Backoff.BACKGROUND, task);
     this.stalledDestinations = stalledDestinations;
     this.replica = replica;
     this.commands = commands;
@@ -148,6 +153,8 @@ public final class HandoffSender {
 
     /** Whether a removal or a legal hold has waited for this handoff. */
     private boolean isUrgent;
+
+    private int failureCount;
 
     private final String patient;
 
@@ -246,18 +253,16 @@ public final class HandoffSender {
       Futures.onComplete(
           loop,
           step,
-          _ -> continuation.run(),
-          failure -> {
-            failures.recordFailure(failure);
-            loop.schedule(
-                refusedBytes != null && hasProbedRecipient
-                    ? SPACE_RETRY_DELAY_MILLIS
-                    : RETRY_DELAY_MILLIS,
-                this::runStep);
-          });
+          _ -> {
+            failureCount = 0;
+            continuation.run();
+          },
+          failure ->
+              (refusedBytes != null && hasProbedRecipient ? spaceRetrier : retrier)
+                  .scheduleRetry(failure, ++failureCount, this::runStep));
     }
 
-    /** A recipient that is stalled or lacks its announcement occupies no export queue. */
+    /** A recipient that is stalled or lacks its announcement occupies no handoff queue. */
     private CompletableFuture<Void> serveRecipients(PatientCopy.Role role) {
       // The report of a moved patient's new home ends the operation, so the fence precedes it.
       CompletableFuture<?> fence =
@@ -277,7 +282,7 @@ public final class HandoffSender {
     }
 
     private CompletableFuture<Void> queueContent(PatientCopy.Role role, long byteCount) {
-      boolean isSmall = byteCount <= MAX_SMALL_EXPORT_BYTES;
+      boolean isSmall = byteCount <= MAX_SMALL_HANDOFF_BYTES;
       EventLoop.Priority priority =
           isSmall ? EventLoop.Priority.URGENT : EventLoop.Priority.MAINTENANCE;
       AdmissionQueue queue = isSmall ? smallHandoffs : largeHandoffs;
@@ -421,7 +426,7 @@ public final class HandoffSender {
         if (queue.getQueuedWeight() > 0) {
           fail(new UnavailableException("team " + recipient.team().name() + " commits no chunk"));
         } else {
-          stallTimer = loop.schedule(RETRY_DELAY_MILLIS, this::checkStall);
+          stallTimer = loop.schedule(STALL_CHECK_INTERVAL_MILLIS, this::checkStall);
         }
       }
 

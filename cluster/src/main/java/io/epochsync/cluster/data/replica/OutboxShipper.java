@@ -6,9 +6,10 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import io.epochsync.cluster.data.admission.AdmissionQueue;
 import io.epochsync.cluster.spi.ClusterView;
 import io.epochsync.consensus.UnavailableException;
+import io.epochsync.consensus.runtime.Backoff;
 import io.epochsync.consensus.runtime.EventLoop;
-import io.epochsync.consensus.runtime.FailureLog;
 import io.epochsync.consensus.runtime.Futures;
+import io.epochsync.consensus.runtime.Retrier;
 import io.epochsync.core.command.Command;
 import io.epochsync.core.command.CommandResult;
 import io.epochsync.core.message.Outbox;
@@ -44,7 +45,6 @@ public final class OutboxShipper {
   private static final long MAX_HOLD_MILLIS = 200;
 
   private static final long TRIM_DELAY_MILLIS = 1_000;
-  private static final long RETRY_DELAY_MILLIS = 50;
 
   private final EventLoop loop;
   private final LeaderCaller router;
@@ -57,7 +57,7 @@ public final class OutboxShipper {
   /** The destinations that have passed the {@link SequenceCheck} of this term. */
   private final BitSet permittedDestinations = new BitSet();
 
-  private final FailureLog failures;
+  private final Retrier retrier;
 
   /**
    * Sends full batches in turn, so that a large write to many teams does not saturate every node.
@@ -83,6 +83,7 @@ public final class OutboxShipper {
     long sentSequence;
 
     int batchCount;
+    int failureCount;
     boolean isScheduled;
 
     Link(Outbox outbox) {
@@ -111,7 +112,9 @@ public final class OutboxShipper {
     this.largeBatches = largeBatches;
     this.store = store;
     this.commands = commands;
-    failures = new FailureLog(loop, "The delivery of messages from partition " + store.partition);
+    retrier =
+        new Retrier(
+            loop, Backoff.DELIVERY, "The delivery of messages from partition " + store.partition);
     fullBatches =
         new AdmissionQueue(loop, "full outbox batches", () -> 1, Long.MAX_VALUE, MAX_HOLD_MILLIS);
     maxUntrimmedBytes = new OutboxBudget(view.getPartitionCount()).getPartitionBytes() / 8;
@@ -189,9 +192,8 @@ public final class OutboxShipper {
         byteCount >= MAX_BATCH_BYTES ? fullBatches.submit(1, call) : call.get(),
         result -> finishBatch(link, byteCount, ((CommandResult.Delivered) result).sequence()),
         failure -> {
-          failures.recordFailure(failure);
           failWaiters(link, failure);
-          loop.schedule(RETRY_DELAY_MILLIS, () -> releaseBatch(link));
+          retrier.scheduleRetry(failure, ++link.failureCount, () -> releaseBatch(link));
         });
   }
 
@@ -224,6 +226,7 @@ public final class OutboxShipper {
     // A newer leader may have delivered messages that this replica has not applied.
     link.deliveredSequence =
         Math.clamp(sequence, link.deliveredSequence, link.outbox.getLastSequence());
+    link.failureCount = 0;
     releaseBatch(link);
     while (!link.waiters.isEmpty() && link.waiters.element().sequence <= sequence) {
       link.waiters.remove().future.complete(sequence);

@@ -6,6 +6,7 @@ import io.epochsync.cluster.data.replica.AccessDriver;
 import io.epochsync.cluster.data.replica.PartitionCall;
 import io.epochsync.cluster.runtime.RpcTypes;
 import io.epochsync.consensus.UnavailableException;
+import io.epochsync.consensus.runtime.Backoff;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.access.AccessOperation;
@@ -81,8 +82,6 @@ public final class Directories {
                     : new PatientLocation.Transfer(
                         announcement.key(), announcement.summary().assignment()));
           });
-
-  private static final long RETRY_DELAY_MILLIS = 20;
 
   /** An entry with 64 teams can have 8 KiB, and an answer must fit an RPC. */
   private static final int MAX_QUERY_PATIENTS = 500;
@@ -168,7 +167,7 @@ public final class Directories {
   public <T> CompletableFuture<T> callHome(
       String patient, Function<TeamRef, CompletableFuture<Optional<T>>> call) {
     CompletableFuture<T> result = new CompletableFuture<>();
-    attemptAtHome(patient, call, loop.getMonotonicMillis() + timeoutMillis, result);
+    attemptAtHome(patient, call, loop.getMonotonicMillis() + timeoutMillis, 1, result);
     return result;
   }
 
@@ -212,6 +211,7 @@ public final class Directories {
       String patient,
       Function<TeamRef, CompletableFuture<Optional<T>>> call,
       long deadlineMillis,
+      int attemptCount,
       CompletableFuture<T> result) {
     Futures.onComplete(
         loop,
@@ -221,7 +221,8 @@ public final class Directories {
             result.complete(answer.get());
           } else if (loop.getMonotonicMillis() < deadlineMillis) {
             loop.schedule(
-                RETRY_DELAY_MILLIS, () -> attemptAtHome(patient, call, deadlineMillis, result));
+                Backoff.REQUEST.getDelayMillis(attemptCount),
+                () -> attemptAtHome(patient, call, deadlineMillis, attemptCount + 1, result));
           } else {
             result.completeExceptionally(
                 new UnavailableException("patient " + patient + " is moving between teams"));

@@ -11,6 +11,7 @@ import io.epochsync.cluster.spi.ClusterView;
 import io.epochsync.consensus.PeerRpc;
 import io.epochsync.consensus.RaftGroup;
 import io.epochsync.consensus.UnavailableException;
+import io.epochsync.consensus.runtime.Backoff;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Failures;
 import io.epochsync.consensus.runtime.Futures;
@@ -36,7 +37,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PartitionRouter implements LeaderCaller {
   private static final long FIRST_ATTEMPT_TIMEOUT_MILLIS = 1_500;
-  private static final long MAX_RETRY_DELAY_MILLIS = 80;
 
   /**
    * A relay gives up this much earlier than its caller, which would otherwise count it as failed.
@@ -364,7 +364,7 @@ public final class PartitionRouter implements LeaderCaller {
           || loop.getMonotonicMillis() - startMillis >= config.requestTimeoutMillis()) {
         result.completeExceptionally(failure);
       } else {
-        loop.schedule(Math.min(MAX_RETRY_DELAY_MILLIS, 10L * attemptCount++), this::attempt);
+        loop.schedule(Backoff.REQUEST.getDelayMillis(attemptCount++), this::attempt);
       }
     }
   }
