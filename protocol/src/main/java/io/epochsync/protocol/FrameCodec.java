@@ -31,17 +31,29 @@ public final class FrameCodec {
 
   public static Frame encodeState(Event.State state) {
     ByteWriter writer =
-        PAYLOAD
-            .acquireWriter(state.records().getByteCount())
-            .writeByte(FORMAT_VERSION)
-            .writeString(state.patient())
-            .writeVarint(state.version())
+        startState(state.patient(), state.version(), state.records().getByteCount())
             .writeBoolean(state.first())
             .writeBoolean(state.last())
             .writeVarint(state.throughVersion());
     ByteWriter raw = SECTION.acquireWriter(state.records().getByteCount() + 20);
     state.records().write(raw);
     Compression.writeSection(raw, writer);
+    return new Frame(Frame.Type.STATE, 0, writer.toByteArray());
+  }
+
+  /**
+   * Encodes a whole state whose records are already compressed.
+   *
+   * @param section has exactly the result of {@link Compression#writeSection(Operations,
+   *     ByteWriter)} left
+   */
+  public static Frame encodeWholeState(String patient, long version, ByteReader section) {
+    ByteWriter writer =
+        startState(patient, version, section.getRemaining())
+            .writeBoolean(true)
+            .writeBoolean(true)
+            .writeVarint(version)
+            .writeRaw(section.getArray(), section.getPosition(), section.getRemaining());
     return new Frame(Frame.Type.STATE, 0, writer.toByteArray());
   }
 
@@ -99,6 +111,14 @@ public final class FrameCodec {
       case CHANGES -> ChangeBlock.decode(frame.payload(), frame.fromOffset());
       case PAGE_END -> throw new MalformedDataException("PAGE_END frame inside a page");
     };
+  }
+
+  private static ByteWriter startState(String patient, long version, int recordBytes) {
+    return PAYLOAD
+        .acquireWriter(recordBytes)
+        .writeByte(FORMAT_VERSION)
+        .writeString(patient)
+        .writeVarint(version);
   }
 
   private static ByteWriter createWriter() {

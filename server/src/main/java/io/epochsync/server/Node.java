@@ -130,6 +130,7 @@ public final class Node implements AutoCloseable {
     DataPlaneConfig dataConfig =
         DataPlaneConfig.createDefault(memory)
             .withLimits(config.limits().getQuotas(), monitor::findShortage, monitor::findDiskSpace)
+            .withIdleFolds(config.threads().idleFolds())
             .withRetentionMillis(TimeUnit.HOURS.toMillis(config.cluster().retentionHours()));
     CloneMarker cloneMarker = new CloneMarker(config.dataDirectory());
     ScheduledExecutorService markerExecutor =

@@ -25,12 +25,14 @@ final class CoreReservationTest {
 
   @Test
   void onlyTwoCoresAreReservedByDefaultAndOneNever() {
-    assertThat(IntStream.range(0, 5).filter(new NodeConfig.Threads(1, 0, 0, null)::reservesCore))
+    assertThat(
+            IntStream.range(0, 5).filter(new NodeConfig.Threads(1, 0, 0, null, true)::reservesCore))
         .containsExactly(2);
-    assertThat(IntStream.range(0, 5).filter(new NodeConfig.Threads(1, 0, 0, true)::reservesCore))
+    assertThat(
+            IntStream.range(0, 5).filter(new NodeConfig.Threads(1, 0, 0, true, true)::reservesCore))
         .containsExactly(2, 3, 4);
-    assertThat(new NodeConfig.Threads(1, 0, 0, false).reservesCore(2)).isFalse();
-    assertThat(new NodeConfig.Threads(2, 0, 0, true).reservesCore(4)).isFalse();
+    assertThat(new NodeConfig.Threads(1, 0, 0, false, true).reservesCore(2)).isFalse();
+    assertThat(new NodeConfig.Threads(2, 0, 0, true, true).reservesCore(4)).isFalse();
   }
 
   private static IntStream listCores(String threadName, int nodeId) {

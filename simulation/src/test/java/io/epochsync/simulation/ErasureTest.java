@@ -13,6 +13,7 @@ import io.epochsync.consensus.ReplicatedStateMachine.SnapshotSource;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.simulated.Scheduler;
 import io.epochsync.core.directory.Purge;
+import io.epochsync.core.patient.ContentSizes;
 import io.epochsync.core.patient.HeldWrite;
 import io.epochsync.core.testing.MarkerScanner;
 import io.epochsync.protocol.ByteWriter;
@@ -109,6 +110,39 @@ final class ErasureTest {
 
       assertThat(fixture.findMarkers()).isEmpty();
     }
+  }
+
+  @Test
+  void sweepErasesTheImagesThatFoldPassesHaveWritten() {
+    Fixture fixture =
+        new Fixture(
+            new ClusterShape(
+                3,
+                1,
+                3,
+                1 << 20,
+                1L << 30,
+                Long.MAX_VALUE,
+                HOUR_MILLIS,
+                new ContentSizes(1024),
+                1));
+    fixture.importMarkedPatient("p1");
+    for (int round = 0; round < 3; round++) {
+      Operations records = Operations.of(Operation.update("chart", createMarkedField("v" + round)));
+      fixture.awaitResult(
+          fixture.cluster.pushMutations(
+              fixture.cluster.getNodes().getFirst(),
+              SimulatedCluster.ADMINISTRATOR,
+              List.of(Mutation.of("key" + round, "p1", records))));
+      fixture.scheduler.runFor(3_000);
+    }
+    assertThat(fixture.listReplicas())
+        .hasSize(3)
+        .allMatch(replica -> replica.getState().findCopy("north", "p1").getImageVersion() > 0);
+
+    fixture.erasePatient("p1");
+
+    assertThat(fixture.findMarkers()).isEmpty();
   }
 
   @Test

@@ -44,6 +44,7 @@ import io.epochsync.cluster.data.fence.PageMemory;
 import io.epochsync.cluster.data.maintenance.BlockMerger;
 import io.epochsync.cluster.data.maintenance.CacheWarmer;
 import io.epochsync.cluster.data.maintenance.CheckpointScheduler;
+import io.epochsync.cluster.data.maintenance.FoldScheduler;
 import io.epochsync.cluster.data.maintenance.MemoryMonitor;
 import io.epochsync.cluster.data.maintenance.Retention;
 import io.epochsync.cluster.data.maintenance.StateWarmer;
@@ -251,7 +252,14 @@ final class ShardDataPlane implements DataPlane {
     queues = new AdmissionQueues(loop, memory);
     balancer =
         new ReaderBalancer(
-            loop, rpc, view, replicas, builds, queues.bulkWrites, queues.changePages);
+            loop,
+            rpc,
+            view,
+            replicas,
+            builds,
+            queues.bulkWrites,
+            queues.changePages,
+            queues.resyncPages);
     bulkLoad =
         new BulkLoad(
             queues.bulkWrites, queues.changePages, queues.resyncPages, balancer::hasWaitingReaders);
@@ -329,6 +337,9 @@ final class ShardDataPlane implements DataPlane {
     new StateWarmer(loop, host, view, replicas, router, caches, bulkLoad).schedule();
     cacheWarmer.schedule();
     new BlockMerger(loop, host, replicas, bulkLoad, decisions).schedule();
+    if (config.foldsWhenIdle()) {
+      new FoldScheduler(loop, host, config, replicas, bulkLoad, decisions).schedule();
+    }
     new MemoryMonitor(
             loop,
             host,

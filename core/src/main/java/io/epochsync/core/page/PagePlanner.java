@@ -45,6 +45,12 @@ public final class PagePlanner {
   private final Author reader;
   private final Member member;
   private final Budget budget;
+
+  /**
+   * Whether an older state and its later changes may replace a current one, which saves a build.
+   */
+  private final boolean allowsReplay;
+
   private final List<PagePlan.Part> parts = new ArrayList<>();
   private final Set<String> statePatients = new HashSet<>();
   private long accessEpoch;
@@ -73,6 +79,8 @@ public final class PagePlanner {
     this.team = team;
     this.reader = reader;
     this.budget = budget;
+    // JSON decodes every state anyway, and its changes are large.
+    allowsReplay = budget.estimator == SizeEstimator.BINARY;
     member = Objects.requireNonNull(team.findMember(reader.user()));
   }
 
@@ -231,7 +239,7 @@ public final class PagePlanner {
     addNotices(List.of(resync));
     scan = new Cursor.Scan(baseline, "");
     partialState = null;
-    offset = team.selectScanOffset(member);
+    offset = allowsReplay ? team.selectScanOffset(member) : team.getFeed().getHeadOffset();
     return true;
   }
 
@@ -393,9 +401,10 @@ public final class PagePlanner {
     statePatients.add(copy.getPatient());
     partialState = null;
     if (previous == null && stateBytes <= budget.maxBytes) {
+      long resumeOffset = allowsReplay ? offset : team.getFeed().getHeadOffset();
       parts.add(
           new PagePlan.SharedFrame(
-              Frame.Type.STATE, 0, new StateBuild(team, copy, offset, resync == null)));
+              Frame.Type.STATE, 0, new StateBuild(team, copy, resumeOffset, resync == null)));
     } else {
       SharedBuild<PatientImage> image = new ImageBuild(copy, offset, previous);
       chunk =

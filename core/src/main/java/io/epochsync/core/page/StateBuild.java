@@ -4,6 +4,8 @@ import io.epochsync.core.memory.Payload;
 import io.epochsync.core.patient.ContentSnapshot;
 import io.epochsync.core.patient.PatientCopy;
 import io.epochsync.core.patient.PatientImage;
+import io.epochsync.core.patient.StoredRecords;
+import io.epochsync.core.store.Store;
 import io.epochsync.core.team.SharedBuild;
 import io.epochsync.core.team.Team;
 import io.epochsync.protocol.Event;
@@ -12,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The payload of the frame that holds the whole state of a patient copy. The stamp is a feed offset
- * below which the state includes every change.
+ * below which the state includes every change. If the stored image is recent enough, its records
+ * are the frame's. Otherwise the journal is applied to it.
  *
  * @param resumeOffset the reader's feed continues here, so the records must include every earlier
  *     change, but need not include later ones
@@ -37,9 +40,27 @@ record StateBuild(Team team, PatientCopy copy, long resumeOffset, boolean isForR
   @Override
   public Job<Payload> createJob(@Nullable Stamped<Payload> outdated) {
     ContentSnapshot snapshot = copy.createSnapshot();
+    long headOffset = team.getFeed().getHeadOffset();
+    long imageEndOffset = Math.min(headOffset, copy.getImageEndOffset());
+    if (imageEndOffset < getRequiredStamp()) {
+      return new Job<>(headOffset, store -> buildPayload(snapshot, store));
+    }
+    long imageVersion = copy.getImageVersion();
     return new Job<>(
-        team.getFeed().getHeadOffset(),
-        store -> snapshot.readImage(store, PatientImage.Scope.RECORDS, this::encodePayload));
+        imageEndOffset,
+        store -> {
+          StoredRecords records = snapshot.readStoredRecords(store, imageVersion);
+          return records == null
+              ? buildPayload(snapshot, store)
+              : Payload.wrap(
+                  FrameCodec.encodeWholeState(
+                          copy.getPatient(), records.version(), records.section())
+                      .payload());
+        });
+  }
+
+  private @Nullable Payload buildPayload(ContentSnapshot snapshot, Store store) {
+    return snapshot.readImage(store, PatientImage.Scope.RECORDS, this::encodePayload);
   }
 
   private Payload encodePayload(PatientImage image) {

@@ -7,6 +7,11 @@ package io.epochsync.core.patient;
 public record ContentSizes(int recordPageBytes) {
   public static final ContentSizes DEFAULT = new ContentSizes(256 << 10);
 
+  /** Returns the size below which a team's resyncs gain too little from replaying changes. */
+  public int getMinPatientsToReplay() {
+    return recordPageBytes / 1024;
+  }
+
   int getKeyPageBytes() {
     return Math.ceilDiv(recordPageBytes, 32);
   }

@@ -81,6 +81,16 @@ public record ContentSnapshot(
     return stored == null ? null : buildImage(store, stored, scope);
   }
 
+  /**
+   * Returns the records of the image without decoding them, usually after one read. Returns null if
+   * the image precedes {@code minVersion}, or its records are not in one section.
+   */
+  public @Nullable StoredRecords readStoredRecords(Store store, long minVersion) {
+    ByteReader image = readImageOnly(store);
+    StoredRecords records = image == null ? null : PatientImage.findStoredRecords(image);
+    return records != null && records.version() >= minVersion ? records : null;
+  }
+
   /** Returns the result of {@code reader}, which runs again if a fold replaces a page meanwhile. */
   public <T> @Nullable T readImage(
       Store store, PatientImage.Scope scope, Function<PatientImage, T> reader) {
@@ -282,6 +292,20 @@ public record ContentSnapshot(
         outdatedEntryCount = stored.imageEntryCount;
       }
     }
+  }
+
+  private @Nullable ByteReader readImageOnly(Store store) {
+    byte[] row = unstoredImage == null ? store.get(rows.createKey(IMAGE_POSITION)) : null;
+    if (row != null) {
+      ByteReader reader = new ByteReader(row);
+      reader.readVarint();
+      // Otherwise this is the first of several pieces.
+      if (reader.readVarint() == reader.getRemaining()) {
+        return reader;
+      }
+    }
+    StoredRows stored = readRows(store, _ -> {});
+    return stored == null ? null : new ByteReader(stored.image);
   }
 
   private @Nullable StoredRows readRows(Store store, Consumer<byte[]> keyConsumer) {

@@ -23,7 +23,8 @@ public record DetachedPatient(
 
   /** Returns work for any thread that reads {@code home}, or returns null once it is deleted. */
   public static Function<Store, @Nullable DetachedPatient> captureHome(PatientCopy home) {
-    HandoffContent export = new HandoffContent(home, PatientCopy.Role.HOME);
+    HandoffContent export =
+        new HandoffContent(home, PatientCopy.Role.HOME, /* prefersFold= */ false);
     long keyHorizonMillis = home.getKeyHorizonMillis();
     List<String> purgedRecords = List.copyOf(home.getPurgedRecords());
     return store -> {

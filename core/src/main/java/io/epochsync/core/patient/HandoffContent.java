@@ -19,8 +19,16 @@ public final class HandoffContent {
   private final boolean mustFold;
   private final boolean isLarge;
 
-  /** Captures on the state thread what a team with {@code role} receives from {@code home}. */
+  /**
+   * Captures on the state thread what a team with {@code role} receives from {@code home}. A small
+   * patient is folded, so that every replica of that team can send the image to its readers.
+   */
   public HandoffContent(PatientCopy home, PatientCopy.Role role) {
+    this(home, role, home.isSmall() && home.content.createHeader().storedRowCount() > 0);
+  }
+
+  /** Without {@code prefersFold}, the journal is folded only if the recipient must not get it. */
+  HandoffContent(PatientCopy home, PatientCopy.Role role, boolean prefersFold) {
     boolean isForMirror = role == PatientCopy.Role.MIRROR;
     boolean hasLedger =
         home.getVersion() > 0 || home.getEntryCount() > 0 || !home.getHeldTotals().isEmpty();
@@ -31,7 +39,8 @@ public final class HandoffContent {
     isLarge = estimateBytes(home) > MAX_CONCURRENT_FOLD_BYTES;
     // The stored rows can contain held writes and the values of purged records.
     mustFold =
-        (isForMirror && hasLedger)
+        prefersFold
+            || (isForMirror && hasLedger)
             || !home.getPurgedRecords().isEmpty()
             || home.content.hasLongBuffer();
   }

@@ -48,6 +48,12 @@ public final class PatientCopy extends PagedValue<PatientCopy.Row> {
   private long version;
   private long changeEndOffset;
   private long purgeEndOffset;
+
+  /** The components of the {@link ImageStamp}. */
+  private long imageVersion;
+
+  private long imageEndOffset;
+
   private long keyHorizonMillis;
   private HeldTotals held = HeldTotals.NONE;
   private @Nullable Set<String> purgedRecords;
@@ -81,6 +87,7 @@ public final class PatientCopy extends PagedValue<PatientCopy.Row> {
    * The stored form of a copy without its content.
    *
    * @param heldWrites what the releases up to 0.2.0 stored instead of {@code held}
+   * @param imageStamp null if it is unknown, or the row is of a release up to 0.4.0
    */
   public record Row(
       Admission admission,
@@ -94,7 +101,8 @@ public final class PatientCopy extends PagedValue<PatientCopy.Row> {
       List<HeldWrite> heldWrites,
       List<String> purgedRecords,
       @Nullable Long cancellationIndex,
-      @Nullable HeldTotals held) {}
+      @Nullable HeldTotals held,
+      @Nullable ImageStamp imageStamp) {}
 
   private record ViewLoadKey(PatientCopy copy) {}
 
@@ -112,6 +120,12 @@ public final class PatientCopy extends PagedValue<PatientCopy.Row> {
     cancellationIndex = Objects.requireNonNullElse(row.cancellationIndex, 0L);
     held = row.held == null ? HeldTotals.of(row.heldWrites) : row.held;
     row.purgedRecords.forEach(this::addPurgedRecord);
+    if (row.imageStamp == null) {
+      resetImageStamp();
+    } else {
+      imageVersion = row.imageStamp.version();
+      imageEndOffset = row.imageStamp.endOffset();
+    }
   }
 
   public PatientCopy(PatientStorage storage, Admission admission, ReceivedPatient received) {
@@ -167,6 +181,24 @@ public final class PatientCopy extends PagedValue<PatientCopy.Row> {
   /** Returns the offset after the change of the copy's last record purge, or 0 if it has none. */
   public long getPurgeEndOffset() {
     return purgeEndOffset;
+  }
+
+  /** Returns the version that the stored image is expected to have. See {@link ImageStamp}. */
+  public long getImageVersion() {
+    return imageVersion;
+  }
+
+  /**
+   * Returns the offset of the first change after {@link #getImageVersion}. It is {@link
+   * Long#MAX_VALUE} if there is none, and negative if it is unknown.
+   */
+  public long getImageEndOffset() {
+    return imageVersion == version ? Long.MAX_VALUE : imageEndOffset;
+  }
+
+  /** Returns whether a fold is cheap, and will probably leave all records in the image row. */
+  public boolean isSmall() {
+    return getRecordBytesBound() + getHeldBytes() <= storage.sizes.recordPageBytes();
   }
 
   /** Returns the time before which feature level 1 expired the keys of every author. */
@@ -384,8 +416,25 @@ public final class PatientCopy extends PagedValue<PatientCopy.Row> {
     }
   }
 
+  /** Makes the next checkpoint fold the journal into the image. */
+  public void requestFold() {
+    content.requestFold();
+    markDirty();
+    // Otherwise a restart would buffer the folded entries again.
+    segment.requestFlush();
+  }
+
+  /** Expects the image to have the current version, unless the store has journal rows. */
+  void resetImageStamp() {
+    imageVersion = content.hasJournalRows() ? ImageStamp.UNKNOWN : version;
+    imageEndOffset = ImageStamp.UNKNOWN;
+  }
+
   private void advanceVersion(long nextVersion, long offset) {
     Invariants.checkEqual(version + 1, nextVersion, "next version", admission);
+    if (version == imageVersion) {
+      imageEndOffset = offset;
+    }
     version++;
     changeEndOffset = offset + 1;
   }
@@ -465,12 +514,15 @@ public final class PatientCopy extends PagedValue<PatientCopy.Row> {
         List.of(),
         List.copyOf(getPurgedRecords()),
         cancellationIndex,
-        held.isEmpty() ? null : held);
+        held.isEmpty() ? null : held,
+        imageVersion == ImageStamp.UNKNOWN
+            ? null
+            : new ImageStamp(imageVersion, Math.max(0, imageEndOffset)));
   }
 
   @Override
   protected long estimateBytes() {
-    return 340 + patient.length() + (held.isEmpty() ? 0 : 40) + purgedRecordBytes;
+    return 356 + patient.length() + (held.isEmpty() ? 0 : 40) + purgedRecordBytes;
   }
 
   @Override
@@ -538,6 +590,7 @@ public final class PatientCopy extends PagedValue<PatientCopy.Row> {
 
   private void applySummary(CopySummary summary) {
     version = summary.version();
+    resetImageStamp();
     keyHorizonMillis = summary.keyHorizonMillis();
     cancelDecisions();
     held = HeldTotals.of(summary.heldWrites());

@@ -136,6 +136,16 @@ public final class PatientImage {
     return RecordSet.readUnpagedBytes(reader);
   }
 
+  /** Returns the records of {@code image}, or null if it has pages or is a {@link LegacyImage}. */
+  static @Nullable StoredRecords findStoredRecords(ByteReader image) {
+    if (image.getArray()[image.getPosition()] < PREVIOUS_FORMAT_VERSION) {
+      return null;
+    }
+    long imageVersion = readVersion(image);
+    ByteReader range = RecordSet.findUnpagedRange(image);
+    return range == null ? null : new StoredRecords(imageVersion, RecordRange.skipHistories(range));
+  }
+
   public long getVersion() {
     return version;
   }
@@ -415,7 +425,10 @@ public final class PatientImage {
   private static long readVersion(ByteReader reader) {
     reader.readFormatVersion(
         "patient image",
-        Math.clamp(reader.getArray()[0], PREVIOUS_FORMAT_VERSION, HELD_PAGES_FORMAT_VERSION));
+        Math.clamp(
+            reader.getArray()[reader.getPosition()],
+            PREVIOUS_FORMAT_VERSION,
+            HELD_PAGES_FORMAT_VERSION));
     return reader.readVarint();
   }
 }

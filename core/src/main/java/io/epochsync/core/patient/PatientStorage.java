@@ -11,7 +11,7 @@ public final class PatientStorage {
   public final CachedStore store;
   public final Hashes hashes;
   public final TeamSegments segments = new TeamSegments();
-  final ContentSizes sizes;
+  public final ContentSizes sizes;
   final ChangeTracker changes;
   public final LongSupplier appliedIndex;
   final AssignmentInterner assignments = new AssignmentInterner();

@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The decoded records of a {@link RecordPage}, in ID order. The encoding is their histories, and
- * then a compressed section that creates the live ones. Not thread-safe.
+ * then a compressed section that creates the live ones. Readers get that section as it is stored,
+ * so it must hold nothing else, and have the encoding of a {@code STATE} frame. Not thread-safe.
  */
 final class RecordRange {
   private static final ScratchArray SECTION = new ScratchArray();
@@ -49,6 +50,12 @@ final class RecordRange {
               Compression.readSection(input, Integer.MAX_VALUE, SECTION::acquireArray)));
     }
     return range;
+  }
+
+  /** Moves {@code input}, an encoded range, to its section. */
+  static ByteReader skipHistories(ByteReader input) {
+    input.skip(input.readCount());
+    return input;
   }
 
   static byte[] encode(Collection<RecordState> records) {

@@ -53,6 +53,16 @@ public final class RecordSet {
     return RecordPage.Header.read(reader).byteCount();
   }
 
+  /** Returns the encoded range that {@link #writeUnpaged} wrote, or null if the set has pages. */
+  static @Nullable ByteReader findUnpagedRange(ByteReader reader) {
+    if (reader.readCount() > 0) {
+      return null;
+    }
+    RecordPage.Header.read(reader);
+    int length = reader.readCount();
+    return new ByteReader(reader.getArray(), reader.skip(length), length);
+  }
+
   void read(ByteReader reader) {
     for (int count = reader.readCount(); count > 0; count--) {
       putPage(reader.readString(), RecordPage.Header.read(reader));

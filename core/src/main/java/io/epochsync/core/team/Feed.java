@@ -252,6 +252,17 @@ public final class Feed extends Persistent {
     return new FeedScrub(sealedBlocks.blocks, tail.getStartOffset(), cache);
   }
 
+  /** Returns whether the changes from {@code offset}, a retained one, exceed {@code maxBytes}. */
+  boolean hasMoreRawBytes(long offset, long maxBytes) {
+    long byteCount = 0;
+    for (long start = offset; start < getHeadOffset() && byteCount <= maxBytes; ) {
+      FeedBlock block = findBlock(start);
+      byteCount += block.estimateRawBytes(start, block.getEndOffset());
+      start = block.getEndOffset();
+    }
+    return byteCount > maxBytes;
+  }
+
   /** Returns the start of the first block, which can precede the horizon. */
   long getFirstStoredOffset() {
     return sealedBlocks.blocks.isEmpty() ? tail.getStartOffset() : sealedBlocks.blocks.firstKey();

@@ -38,15 +38,11 @@ public final class Team extends Persistent {
   private static final RecordCodec<Row> ROW_CODEC = RecordCodec.of(Row.class);
   private static final RecordCodec<Member> MEMBER_CODEC = RecordCodec.of(Member.class);
 
-  /** Smaller teams gain too little from sharing states to replay changes for it. */
-  private static final int MIN_PATIENTS_TO_SHARE_SCANS = 256;
-
-  private static final int MAX_REPLAYED_CHANGES_PER_PATIENT = 4;
-
   private final String name;
   private final ChangeTracker changes;
   private final AccessLog accessLog;
   private final Feed feed;
+  private final ScanOffsets scanOffsets;
   private final DeviceRegistry deviceRegistry;
   private final RevokedDevices revokedSharedDevices;
   private final Map<String, Member> members = new HashMap<>();
@@ -64,9 +60,6 @@ public final class Team extends Persistent {
   /** No member has changed after this log index. It is local to this replica. */
   private long memberChangeIndex;
 
-  /** The offset at which a recent resync started. It is local to this replica. */
-  private long recentScanOffset = -1;
-
   private record Row(
       String name,
       long accessEpoch,
@@ -74,7 +67,8 @@ public final class Team extends Persistent {
       @Nullable Long patientCount,
       @Nullable Boolean acceptsLateNotes,
       @Nullable Integer restoreCount,
-      @Nullable Long restoreEpoch) {}
+      @Nullable Long restoreEpoch,
+      ScanOffsets.@Nullable Folded folded) {}
 
   public Team(
       String name, PatientStorage storage, BuildCache cache, RevokedDevices revokedSharedDevices) {
@@ -86,6 +80,7 @@ public final class Team extends Persistent {
     changes = storage.store.changes;
     accessLog = new AccessLog(name, storage.store);
     feed = new Feed(name, accessLog, storage.segments.getSegment(name), changes, cache);
+    scanOffsets = new ScanOffsets(feed, storage.sizes.getMinPatientsToReplay());
     deviceRegistry = new DeviceRegistry(name, storage.store);
   }
 
@@ -102,6 +97,7 @@ public final class Team extends Persistent {
           team.acceptsLateNotes = Objects.requireNonNullElse(row.acceptsLateNotes, false);
           team.restoreCount = Objects.requireNonNullElse(row.restoreCount, 0);
           team.restoreEpoch = Objects.requireNonNullElse(row.restoreEpoch, 0L);
+          team.scanOffsets.setFolded(row.folded);
         });
     Table.MEMBER.loadRows(
         store, MEMBER_CODEC, member -> teams.apply(member.team()).indexMember(member));
@@ -260,19 +256,17 @@ public final class Team extends Persistent {
     changes.markDirty(this);
   }
 
-  /**
-   * Returns the offset from which the feed continues after a resync of {@code member}. Resyncs that
-   * start close together use the same offset, so that they share the states of patients that change
-   * in between.
-   */
+  /** Returns the offset from which the feed continues after a resync of {@code member}. */
   public long selectScanOffset(Member member) {
-    long head = feed.getHeadOffset();
-    if (patientCount < MIN_PATIENTS_TO_SHARE_SCANS
-        || recentScanOffset < Math.max(member.joinOffset(), feed.getHorizon())
-        || head - recentScanOffset > MAX_REPLAYED_CHANGES_PER_PATIENT * patientCount) {
-      recentScanOffset = head;
-    }
-    return recentScanOffset;
+    return scanOffsets.selectOffset(member.joinOffset(), patientCount);
+  }
+
+  public boolean isFoldPassDue() {
+    return scanOffsets.isPassDue(patientCount);
+  }
+
+  public FoldPass startFoldPass() {
+    return new FoldPass(this, scanOffsets.startPass());
   }
 
   /**
@@ -427,7 +421,13 @@ public final class Team extends Persistent {
             patientCount,
             acceptsLateNotes,
             restoreCount,
-            restoreEpoch));
+            restoreEpoch,
+            scanOffsets.findFolded()));
+  }
+
+  void finishFoldPass(ScanOffsets.Folded result) {
+    scanOffsets.setFolded(result);
+    changes.markDirty(this);
   }
 
   /** Appends a new removal, or one that is migrated from store format 1. */

@@ -16,6 +16,7 @@ import io.epochsync.core.command.WriteOutcome;
 import io.epochsync.core.model.Author;
 import io.epochsync.core.model.TeamRef;
 import io.epochsync.core.store.Checkpoint;
+import io.epochsync.core.team.Team;
 import io.epochsync.core.testing.PatientModel;
 import io.epochsync.core.testing.TestCluster;
 import io.epochsync.core.testing.TestReader;
@@ -79,9 +80,13 @@ final class RandomHistoryTest {
     /** Runs one of the three phases of a checkpoint, so that commands apply between them. */
     void advanceCheckpoint() {
       if (checkpoint == null) {
-        switch (random.nextInt(6)) {
+        switch (random.nextInt(7)) {
           case 0 -> replica.getPartition().getSegments().requestFlush();
           case 1 -> replica.getPartition().getSegments().releaseMemory(1);
+          case 2 ->
+              replica.getPartition().getTeams().stream()
+                  .map(Team::startFoldPass)
+                  .forEach(pass -> pass.requestFolds(pass.planStep()));
           default -> replica.trimCaches();
         }
         checkpoint = replica.getPartition().captureCheckpoint();

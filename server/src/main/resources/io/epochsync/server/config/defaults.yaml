@@ -37,3 +37,4 @@ threads:
   shards: 0
   http: 0
   workers: 0
+  idleFolds: true

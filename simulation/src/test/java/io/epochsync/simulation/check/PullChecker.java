@@ -109,19 +109,30 @@ final class PullChecker implements ResponseChecker {
     if (event instanceof Event.State chunk) {
       fence.addTeamData(team, reader, chunk.patient(), chunk.records());
       content.checkState(chunk);
+      require(
+          chunk.version() >= getVersionBeforeAccess(chunk.patient()),
+          "I2: a state has values that were replaced before its reader had access",
+          chunk);
     } else if (event instanceof Event.Change change) {
       fence.addTeamData(team, reader, change.patient(), change.operations());
       content.checkChange(change);
-      long grantTime = access.getPeriod(team, change.patient()).grantStart;
       require(
-          change.version()
-              > checkers.writes().getVersionAcknowledgedBefore(change.patient(), grantTime),
-          "I2: a change precedes the latest admission of its patient",
+          change.version() > getVersionBeforeAccess(change.patient()),
+          "I2: a change precedes the latest admission of its patient or its reader",
           change);
     }
     return event instanceof Event.State
         || event instanceof Event.Change
         || event instanceof Event.Priority;
+  }
+
+  /** Returns a version that {@code patient} had before it and the reader were in the team. */
+  private long getVersionBeforeAccess(String patient) {
+    long grantTime =
+        Math.max(
+            access.getPeriod(team, patient).grantStart,
+            access.getPeriod(team, reader.user()).grantStart);
+    return checkers.writes().getVersionAcknowledgedBefore(patient, grantTime);
   }
 
   private void applyEvent(Event event) {

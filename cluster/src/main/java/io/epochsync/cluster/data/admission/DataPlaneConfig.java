@@ -14,12 +14,14 @@ import java.util.function.Supplier;
  * @param leaseMillis the length of a serving lease, which must be the same on every node
  * @param requestTimeoutMillis how long a request is retried inside the cluster
  * @param retentionMillis how long feeds keep their changes
+ * @param foldsWhenIdle whether spare CPU time keeps images recent enough for resyncs
  * @param shortage returns the resource that the node lacks, if any; it must not block
  */
 public record DataPlaneConfig(
     long leaseMillis,
     long requestTimeoutMillis,
     long retentionMillis,
+    boolean foldsWhenIdle,
     MemoryPool memory,
     ContentSizes contentSizes,
     Quotas quotas,
@@ -36,6 +38,7 @@ public record DataPlaneConfig(
         1_500,
         8_000,
         Duration.ofDays(14).toMillis(),
+        /* foldsWhenIdle= */ true,
         memory,
         ContentSizes.DEFAULT,
         Quotas.DEFAULT,
@@ -49,6 +52,7 @@ public record DataPlaneConfig(
         leaseMillis,
         requestTimeoutMillis,
         retentionMillis,
+        foldsWhenIdle,
         memory.createSlice(shardCount),
         contentSizes,
         quotas,
@@ -58,12 +62,41 @@ public record DataPlaneConfig(
 
   public DataPlaneConfig withRetentionMillis(long millis) {
     return new DataPlaneConfig(
-        leaseMillis, requestTimeoutMillis, millis, memory, contentSizes, quotas, shortage, disk);
+        leaseMillis,
+        requestTimeoutMillis,
+        millis,
+        foldsWhenIdle,
+        memory,
+        contentSizes,
+        quotas,
+        shortage,
+        disk);
+  }
+
+  public DataPlaneConfig withIdleFolds(boolean isEnabled) {
+    return new DataPlaneConfig(
+        leaseMillis,
+        requestTimeoutMillis,
+        retentionMillis,
+        isEnabled,
+        memory,
+        contentSizes,
+        quotas,
+        shortage,
+        disk);
   }
 
   public DataPlaneConfig withContentSizes(ContentSizes sizes) {
     return new DataPlaneConfig(
-        leaseMillis, requestTimeoutMillis, retentionMillis, memory, sizes, quotas, shortage, disk);
+        leaseMillis,
+        requestTimeoutMillis,
+        retentionMillis,
+        foldsWhenIdle,
+        memory,
+        sizes,
+        quotas,
+        shortage,
+        disk);
   }
 
   public DataPlaneConfig withLimits(
@@ -74,6 +107,7 @@ public record DataPlaneConfig(
         leaseMillis,
         requestTimeoutMillis,
         retentionMillis,
+        foldsWhenIdle,
         memory,
         contentSizes,
         newQuotas,

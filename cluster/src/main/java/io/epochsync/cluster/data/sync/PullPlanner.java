@@ -124,14 +124,6 @@ final class PullPlanner {
         : nowMillis;
   }
 
-  /** Returns the changes and gains after {@code position}, or 0 during a resync. */
-  static long countUnsentEvents(Team team, StartPosition position) {
-    return position instanceof StartPosition.At at && at.cursor().scan() == null
-        ? Math.max(0, team.getFeed().getHeadOffset() - at.cursor().offset())
-            + Math.max(0, team.getAccessEpoch() - at.cursor().gainEpoch())
-        : 0;
-  }
-
   /** Returns the totals before {@code plan}. Behind the horizon, states replace the changes. */
   static Backlog measureBacklog(Team team, PagePlan plan) {
     long offset = plan.cursor().offset() - plan.changeCount();

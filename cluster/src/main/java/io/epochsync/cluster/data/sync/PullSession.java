@@ -15,7 +15,6 @@ import io.epochsync.cluster.data.replica.PartitionReplica;
 import io.epochsync.cluster.data.replica.SharedBuilds;
 import io.epochsync.cluster.spi.ClusterView;
 import io.epochsync.consensus.UnavailableException;
-import io.epochsync.consensus.log.Entry;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.cursor.Cursor;
@@ -65,7 +64,7 @@ final class PullSession implements GatedTransmission.Sender {
   private final ReaderBalancer balancer;
   private final PullPlanner planner;
   private final StreamKeepalive keepalive;
-  private final ReaderBacklog.Entry backlogEntry;
+  private final UnsentWork unsentWork;
   private final Partition state;
   private final Pull pull;
   private final Author reader;
@@ -107,7 +106,7 @@ final class PullSession implements GatedTransmission.Sender {
   /** Whether the response has ended while a page was pending. */
   private boolean hasEnded;
 
-  private record SentPage(Cursor cursor, boolean hasMore, boolean isLast) {}
+  private record SentPage(Cursor cursor, int stateCount, boolean hasMore, boolean isLast) {}
 
   PullSession(
       EventLoop loop,
@@ -145,7 +144,7 @@ final class PullSession implements GatedTransmission.Sender {
     history = view.getHistory();
     this.balancer = balancer;
     readerKey = new ReaderBalancer.ReaderKey(teamName, reader.user(), reader.device());
-    backlogEntry = balancer.backlog.new Entry(this);
+    unsentWork = balancer.registerPull(this);
     isFollowing = pull.request().follow() && pull.isStream();
     planner =
         new PullPlanner(loop, hashes, pageMemory, changePages, resyncPages, state, pull, reader);
@@ -203,7 +202,7 @@ final class PullSession implements GatedTransmission.Sender {
    */
   void startMove(ReaderBalancer.Move move) {
     pendingMove = move;
-    backlogEntry.setUnsentEventCount(0);
+    unsentWork.clear();
     if (isQueued) {
       finishMove();
     } else {
@@ -233,13 +232,15 @@ final class PullSession implements GatedTransmission.Sender {
   @Override
   public void onWritten() {
     SentPage page = requireNonNull(sentPage);
-    position = new StartPosition.At(page.cursor);
+    StartPosition.At next = new StartPosition.At(page.cursor);
+    position = next;
     long nowMillis = loop.getMonotonicMillis();
     keepalive.recordPage();
-    backlogEntry.recordPage(
-        page.isLast || !page.hasMore
-            ? 0
-            : PullPlanner.countUnsentEvents(requireNonNull(state.findTeam(teamName)), position));
+    if (page.isLast || !page.hasMore) {
+      unsentWork.recordLastPage();
+    } else {
+      unsentWork.recordPage(requireNonNull(state.findTeam(teamName)), next, page.stateCount);
+    }
     quietUntilMillis = nowMillis + (page.hasMore ? 0 : HEARTBEAT_MILLIS);
     if (!page.isLast) {
       loop.executeBulk(waiter);
@@ -255,7 +256,7 @@ final class PullSession implements GatedTransmission.Sender {
 
   private void serveNextPage() {
     releaseMemory();
-    backlogEntry.setUnsentEventCount(0);
+    unsentWork.clear();
     if (hasEnded || !keepalive.tryStop(waiter)) {
       return;
     }
@@ -296,8 +297,8 @@ final class PullSession implements GatedTransmission.Sender {
     if (sentPage == null && !hasExpired) {
       pull.channel().setBacklog(PullPlanner.measureBacklog(team, plan));
     }
-    if (!plan.isResync() && !hasExpired && !pull.request().hasPriorityPatients()) {
-      backlogEntry.setUnsentEventCount(PullPlanner.countUnsentEvents(team, position));
+    if (!hasExpired && !pull.request().hasPriorityPatients()) {
+      unsentWork.recordPlan(team, position, plan);
     }
     PageBuilder builder = new PageBuilder(builds, replica, plan);
     if (!planner.isMemoryAvailable(plan)) {
@@ -339,7 +340,7 @@ final class PullSession implements GatedTransmission.Sender {
     Team team = hasEnded ? null : checkAccess();
     if (team == null) {
       hasEnded = true;
-      backlogEntry.setUnsentEventCount(0);
+      unsentWork.clear();
       return null;
     }
     // A busy follower applies its entries only for a lease.
@@ -396,6 +397,7 @@ final class PullSession implements GatedTransmission.Sender {
   }
 
   private void sendWhenBuilt(CompletableFuture<Optional<PageBuilder.BuiltPage>> build) {
+    unsentWork.recordBuild(build);
     Futures.onComplete(
         loop,
         build,
@@ -407,7 +409,7 @@ final class PullSession implements GatedTransmission.Sender {
     isQueued = false;
     keepalive.tryStop(() -> {});
     releaseMemory();
-    backlogEntry.setUnsentEventCount(0);
+    unsentWork.clear();
     pull.fail(failure);
   }
 
@@ -502,7 +504,7 @@ final class PullSession implements GatedTransmission.Sender {
         plan.scope().hasRecordData() && pull.acceptsLeaseEnd() ? getLeaseEndMillis() : NO_LEASE_END;
     List<PageFrame> frames = endPage(page.frames(), page.cursor(), plan.hasMore(), leaseEndMillis);
     GatedResponse response = new GatedResponse.Frames(frames, isLast, plan.isResync());
-    sentPage = new SentPage(page.cursor(), plan.hasMore(), isLast);
+    sentPage = new SentPage(page.cursor(), plan.scope().patients().size(), plan.hasMore(), isLast);
     replica.addLoad(frames.size());
     if (!plan.scope().hasRecordData()) {
       releaseMemory();

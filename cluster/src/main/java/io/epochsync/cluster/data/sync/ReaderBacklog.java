@@ -8,15 +8,26 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The changes and gained patients that this shard still has to send, and the rate at which it sends
- * them. Resyncs are not included, because their builds have a lower priority. Owned by the event
- * loop.
+ * The events of one kind that this shard still has to send, and the rate at which it sends them.
+ * One backlog has changes and gained patients. The states of resyncs have another, because their
+ * builds wait for those of the first. Owned by the event loop.
  */
 final class ReaderBacklog {
   /** A shorter pull costs less than the connection and the request that would move it. */
-  static final int MIN_LONG_PULL_EVENTS = 1_000;
+  private static final int MIN_LONG_PULL_CHANGES = 1_000;
+
+  /** About two pages. */
+  private static final int MIN_LONG_PULL_STATES = 100;
+
+  /** A page of a resync has several jobs, so this many occupy a shard's workers. */
+  private static final int MIN_CONTENDING_RESYNC_PAGES = 4;
+
+  /** Stands for a time that depends on other work. */
+  private static final long UNKNOWN_DRAIN_MILLIS = 3_600_000;
 
   /** A few readers with a backlog are limited by their own links. */
   private static final int MIN_CONTENDING_READERS = 100;
@@ -31,11 +42,16 @@ final class ReaderBacklog {
 
   private final EventLoop loop;
   private final BulkWriteScheduler bulkWrites;
-  private final AdmissionQueue changePages;
+  private final AdmissionQueue pages;
+
+  /** Null in the backlog of changes. */
+  private final @Nullable ReaderBacklog preceding;
+
   private final List<Entry> entries = new ArrayList<>();
   private final DrainRate drainRate = new DrainRate(RATE_TIME_CONSTANT_MILLIS);
   private long eventCount;
   private int longPullCount;
+  private int waitingPageCount;
   private double meanLongPullEvents;
 
   /** By partition, the events that this node has accepted from another and not yet received. */
@@ -59,7 +75,7 @@ final class ReaderBacklog {
     }
 
     boolean isLong() {
-      return unsentEventCount >= MIN_LONG_PULL_EVENTS;
+      return unsentEventCount >= (isOfResyncs() ? MIN_LONG_PULL_STATES : MIN_LONG_PULL_CHANGES);
     }
 
     void setUnsentEventCount(long count) {
@@ -84,6 +100,14 @@ final class ReaderBacklog {
       }
     }
 
+    /** Counts the pull's next page until {@code build} ends, if the pull is in this backlog. */
+    void trackBuild(CompletableFuture<?> build) {
+      if (unsentEventCount > 0) {
+        waitingPageCount++;
+        var _ = build.whenComplete((_, _) -> waitingPageCount--);
+      }
+    }
+
     /** Records a written page, after which {@code remainingCount} events are unsent. */
     void recordPage(long remainingCount) {
       if (remainingCount < unsentEventCount) {
@@ -93,11 +117,21 @@ final class ReaderBacklog {
     }
   }
 
-  ReaderBacklog(EventLoop loop, BulkWriteScheduler bulkWrites, AdmissionQueue changePages) {
+  /** Creates the backlog of changes, or that of resyncs if it has a {@code preceding} one. */
+  ReaderBacklog(
+      EventLoop loop,
+      BulkWriteScheduler bulkWrites,
+      AdmissionQueue pages,
+      @Nullable ReaderBacklog preceding) {
     this.loop = loop;
     this.bulkWrites = bulkWrites;
-    this.changePages = changePages;
+    this.pages = pages;
+    this.preceding = preceding;
     loop.schedule(CLEANUP_INTERVAL_MILLIS, this::dropEndedEntries);
+  }
+
+  boolean isOfResyncs() {
+    return preceding != null;
   }
 
   /** Returns the entries in the order of their arrival. Some can have no unsent events. */
@@ -132,12 +166,15 @@ final class ReaderBacklog {
 
   /** Returns whether readers wait for this node, so that the measured rate is its capacity. */
   boolean isContended() {
-    return changePages.isBusy() || longPullCount >= MIN_CONTENDING_READERS;
+    return pages.isBusy()
+        || longPullCount >= MIN_CONTENDING_READERS
+        || (isOfResyncs() && waitingPageCount >= MIN_CONTENDING_RESYNC_PAGES);
   }
 
-  /** Includes the pull that follows each waiting bulk push. */
+  /** Includes the pull that follows each waiting bulk push, which is rarely a resync. */
   long estimateEventCount() {
-    return eventCount + (long) (bulkWrites.getUnparsedPushCount() * meanLongPullEvents);
+    return eventCount
+        + (isOfResyncs() ? 0 : (long) (bulkWrites.getUnparsedPushCount() * meanLongPullEvents));
   }
 
   /** Returns the recent rate, which is at least 1. */
@@ -148,7 +185,9 @@ final class ReaderBacklog {
   /** Returns when the backlog will end, if {@code extraEventCount} events are added to it. */
   long estimateDrainMillis(long extraEventCount, long eventsPerSecond) {
     return Math.max(
-        bulkWrites.getDrainMillis(),
+        preceding != null && preceding.isContended()
+            ? UNKNOWN_DRAIN_MILLIS
+            : bulkWrites.getDrainMillis(),
         (estimateEventCount() + extraEventCount) * 1_000 / eventsPerSecond);
   }
 }

@@ -30,10 +30,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Moves the readers of a leader with a long backlog to followers whose backlog is about to end.
  *
- * <p>Readers move by team, so that one follower builds the team's blocks. A response that has not
- * started gets a 421. Any other ends after a page, and the reader's next pull gets the 421. A node
- * moves a reader only once in {@link #MOVE_RETENTION_MILLIS}, so a reader that cannot reach the
- * follower is served when it returns, and none moves in a loop. A follower that turns out to be
+ * <p>Readers move by team, so that one follower builds the team's blocks or states. A response that
+ * has not started gets a 421. Any other ends after a page, and the reader's next pull gets the 421.
+ * A node moves a reader only once in {@link #MOVE_RETENTION_MILLIS}, so a reader that cannot reach
+ * the follower is served when it returns, and none moves in a loop. A follower that turns out to be
  * slow takes the role of the leader here, and moves its readers again. Owned by the event loop.
  */
 public final class ReaderBalancer {
@@ -50,7 +50,8 @@ public final class ReaderBalancer {
   /** A follower's grant says nothing about its load after this time. */
   private static final long GRANT_LIFETIME_MILLIS = 5_000;
 
-  final ReaderBacklog backlog;
+  private final ReaderBacklog changeBacklog;
+  private final ReaderBacklog resyncBacklog;
   private final EventLoop loop;
   private final ClusterView view;
   private final SharedBuilds builds;
@@ -86,23 +87,29 @@ public final class ReaderBalancer {
       PartitionTable<PartitionReplica> replicas,
       SharedBuilds builds,
       BulkWriteScheduler bulkWrites,
-      AdmissionQueue changePages) {
+      AdmissionQueue changePages,
+      AdmissionQueue resyncPages) {
     this.loop = loop;
     this.view = view;
     this.builds = builds;
-    backlog = new ReaderBacklog(loop, bulkWrites, changePages);
-    offers = new ReaderOffers(rpc, replicas, backlog);
+    changeBacklog = new ReaderBacklog(loop, bulkWrites, changePages, null);
+    resyncBacklog = new ReaderBacklog(loop, bulkWrites, resyncPages, changeBacklog);
+    offers = new ReaderOffers(rpc, replicas, changeBacklog, resyncBacklog);
     loop.schedule(INTERVAL_MILLIS, this::offerReaders);
   }
 
   /** Returns whether catch-ups wait for this shard's builds or for the node's link. */
   public boolean hasWaitingReaders() {
-    return backlog.isContended();
+    return changeBacklog.isContended() || resyncBacklog.isContended();
   }
 
   /** Returns the readers that this shard has redirected to a follower since it started. */
   public long getMovedReaderCount() {
     return movedReaderCount;
+  }
+
+  UnsentWork registerPull(PullSession session) {
+    return new UnsentWork(changeBacklog.new Entry(session), resyncBacklog.new Entry(session));
   }
 
   /**
@@ -144,7 +151,12 @@ public final class ReaderBalancer {
   private void offerReaders() {
     loop.schedule(INTERVAL_MILLIS, this::offerReaders);
     dropOldMoves();
-    long excessEventCount = estimateExcessEventCount();
+    offerBacklog(changeBacklog);
+    offerBacklog(resyncBacklog);
+  }
+
+  private void offerBacklog(ReaderBacklog backlog) {
+    long excessEventCount = estimateExcessEventCount(backlog);
     if (excessEventCount <= 0) {
       return;
     }
@@ -171,9 +183,11 @@ public final class ReaderBalancer {
             .ifPresent(
                 entry ->
                     sendOffer(
+                        backlog,
                         follower,
                         new ReaderOffers.Offer(
                             entry.getKey(),
+                            backlog.isOfResyncs(),
                             Math.min(entry.getValue(), excessEventCount),
                             drainMillis,
                             eventsPerSecond)));
@@ -192,7 +206,7 @@ public final class ReaderBalancer {
     }
   }
 
-  private long estimateExcessEventCount() {
+  private static long estimateExcessEventCount(ReaderBacklog backlog) {
     return backlog.isContended()
         ? backlog.estimateEventCount()
             - backlog.estimateEventsPerSecond() * MIN_DRAIN_MILLIS / 1_000
@@ -205,7 +219,7 @@ public final class ReaderBalancer {
         && !movesByReader.containsKey(entry.session.readerKey);
   }
 
-  private void sendOffer(int follower, ReaderOffers.Offer offer) {
+  private void sendOffer(ReaderBacklog backlog, int follower, ReaderOffers.Offer offer) {
     decidingFollowers.add(follower);
     Futures.onComplete(
         loop,
@@ -215,15 +229,18 @@ public final class ReaderBalancer {
           if (eventCount > 0) {
             partitionsByFollower.put(follower, offer.partition());
             moveReaders(
-                offer.partition(), follower, Math.min(eventCount, estimateExcessEventCount()));
+                backlog,
+                offer.partition(),
+                follower,
+                Math.min(eventCount, estimateExcessEventCount(backlog)));
           }
         },
         _ -> decidingFollowers.remove(follower));
   }
 
-  private void moveReaders(int partition, int follower, long maxEventCount) {
+  private void moveReaders(ReaderBacklog backlog, int partition, int follower, long maxEventCount) {
     long remainingCount = maxEventCount;
-    for (TeamReaders team : listMovableTeams(partition, follower)) {
+    for (TeamReaders team : listMovableTeams(backlog, partition, follower)) {
       if (remainingCount <= 0) {
         return;
       }
@@ -245,7 +262,7 @@ public final class ReaderBalancer {
     }
   }
 
-  private List<TeamReaders> listMovableTeams(int partition, int follower) {
+  private List<TeamReaders> listMovableTeams(ReaderBacklog backlog, int partition, int follower) {
     Map<String, List<ReaderBacklog.Entry>> entriesByTeam = new TreeMap<>();
     for (ReaderBacklog.Entry entry : backlog.getEntries()) {
       if (entry.session.replica.partition == partition && isMovable(entry)) {

@@ -27,17 +27,28 @@ final class ReaderOffers {
 
   private final PeerRpc rpc;
   private final PartitionTable<PartitionReplica> replicas;
-  private final ReaderBacklog backlog;
+  private final ReaderBacklog changeBacklog;
+  private final ReaderBacklog resyncBacklog;
 
   /** {@code drainMillis} and {@code eventsPerSecond} describe the offering node. */
-  record Offer(int partition, long eventCount, long drainMillis, long eventsPerSecond) {}
+  record Offer(
+      int partition,
+      boolean isOfResyncs,
+      long eventCount,
+      long drainMillis,
+      long eventsPerSecond) {}
 
   private record Grant(long eventCount) {}
 
-  ReaderOffers(PeerRpc rpc, PartitionTable<PartitionReplica> replicas, ReaderBacklog backlog) {
+  ReaderOffers(
+      PeerRpc rpc,
+      PartitionTable<PartitionReplica> replicas,
+      ReaderBacklog changeBacklog,
+      ReaderBacklog resyncBacklog) {
     this.rpc = rpc;
     this.replicas = replicas;
-    this.backlog = backlog;
+    this.changeBacklog = changeBacklog;
+    this.resyncBacklog = resyncBacklog;
     rpc.registerHandler(
         RpcTypes.OFFER_READERS,
         (_, bytes) -> decideOffer(OFFER_CODEC.decode(bytes)).thenApply(GRANT_CODEC::encode));
@@ -55,6 +66,7 @@ final class ReaderOffers {
   }
 
   private CompletableFuture<Grant> decideOffer(Offer offer) {
+    ReaderBacklog backlog = offer.isOfResyncs ? resyncBacklog : changeBacklog;
     // The rate of a node without contention is only a lower bound of its capacity.
     long eventsPerSecond =
         Math.max(

@@ -1,0 +1,66 @@
+package io.epochsync.cluster.data.sync;
+
+import io.epochsync.core.cursor.StartPosition;
+import io.epochsync.core.page.PagePlan;
+import io.epochsync.core.team.Team;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * One pull's part of the two {@link ReaderBacklog}s: its states during a scan, and otherwise its
+ * changes and gains. Owned by the event loop.
+ */
+final class UnsentWork {
+  private final ReaderBacklog.Entry changes;
+  private final ReaderBacklog.Entry states;
+
+  /** A cursor does not count patients, so a pull that resumes a scan overestimates its rest. */
+  private long sentStateCount;
+
+  UnsentWork(ReaderBacklog.Entry changes, ReaderBacklog.Entry states) {
+    this.changes = changes;
+    this.states = states;
+  }
+
+  void clear() {
+    changes.setUnsentEventCount(0);
+    states.setUnsentEventCount(0);
+  }
+
+  /** Records that {@code plan}, which starts at {@code position}, is the next page. */
+  void recordPlan(Team team, StartPosition position, PagePlan plan) {
+    if (plan.isResync()) {
+      states.setUnsentEventCount(estimateUnsentStates(team));
+    } else {
+      changes.setUnsentEventCount(countUnsentChanges(team, position));
+    }
+  }
+
+  /** Records that the planned page waits for {@code build}. */
+  void recordBuild(CompletableFuture<?> build) {
+    states.trackBuild(build);
+  }
+
+  /** Records a written page with {@code stateCount} states, after which the reader continues. */
+  void recordPage(Team team, StartPosition.At position, int stateCount) {
+    sentStateCount = position.cursor().scan() == null ? 0 : sentStateCount + stateCount;
+    changes.recordPage(countUnsentChanges(team, position));
+    states.recordPage(position.cursor().scan() == null ? 0 : estimateUnsentStates(team));
+  }
+
+  void recordLastPage() {
+    changes.recordPage(0);
+    states.recordPage(0);
+  }
+
+  private long estimateUnsentStates(Team team) {
+    return Math.max(1, team.getPatientCount() - sentStateCount);
+  }
+
+  /** Returns the changes and gains after {@code position}, or 0 during a resync. */
+  private static long countUnsentChanges(Team team, StartPosition position) {
+    return position instanceof StartPosition.At at && at.cursor().scan() == null
+        ? Math.max(0, team.getFeed().getHeadOffset() - at.cursor().offset())
+            + Math.max(0, team.getAccessEpoch() - at.cursor().gainEpoch())
+        : 0;
+  }
+}
