@@ -1,19 +1,9 @@
 """A cluster whose disks were rolled back without a declaration serves no purged data to the first tablet that pulls."""
 
 import json
-import shutil
 
 from checks import assert_equal, assert_true, run_scenarios
 from cluster import Cluster, create_mutation
-
-
-def overwrite_files(cluster, node):
-    """Restores as `rsync --inplace --delete` does, which keeps the creation time of each existing file."""
-    copy_directory, data_directory = (cluster.get_node_directory(node) / name for name in ("copy", "data"))
-    for path in list(data_directory.rglob("*")):
-        if path.is_file() and not (copy_directory / path.relative_to(data_directory)).exists():
-            path.unlink()
-    shutil.copytree(copy_directory, data_directory, dirs_exist_ok=True)
 
 
 def restore_without_marker(cluster, node):
@@ -47,8 +37,8 @@ def check_restore(restore_disk, is_block_snapshot=False, node_count=1):
 
 run_scenarios(
     {
-        "files are overwritten before the marker is renewed": lambda: check_restore(overwrite_files),
-        "files of three nodes are overwritten": lambda: check_restore(overwrite_files, node_count=3),
+        "files are overwritten before the marker is renewed": lambda: check_restore(Cluster.overwrite_disk),
+        "files of three nodes are overwritten": lambda: check_restore(Cluster.overwrite_disk, node_count=3),
         "the copy has missed the marker": lambda: check_restore(restore_without_marker),
         "snapshot of a block device": lambda: check_restore(Cluster.restore_disk, is_block_snapshot=True),
         "control: copies in a new directory": lambda: check_restore(Cluster.restore_disk),
