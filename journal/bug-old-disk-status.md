@@ -4,7 +4,7 @@ Found by an independent tester (a model). It lasted until the next periodic chec
 
 **Cause.** The status used only the stored stage, and disks were checked once a minute.
 
-**Fix.** The status and the listing of an erased purge ask the sweep coordinator, which checks the disks at most twice a second. A node that fails is pending for every erased purge until the full sweep ends.
+**Fix.** The status and the listing of an erased purge ask the sweep coordinator, which checks the disks after the call has arrived. Concurrent calls share a check. At first they also shared the result for 0.5 s, which hid a simulated node that was ready on its old disk after 0.2 s. A node that fails is pending for every erased purge until the full sweep ends.
 
 **Test.** `ErasureTest.purgeIsNotErasedWhileAnOldCopyOfADiskHasItsData`.
 

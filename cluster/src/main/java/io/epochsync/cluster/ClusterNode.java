@@ -20,6 +20,7 @@ import io.epochsync.cluster.control.state.InconsistencyRecord;
 import io.epochsync.cluster.control.state.OriginRecord;
 import io.epochsync.cluster.control.state.StateCache;
 import io.epochsync.cluster.runtime.ClusterNodeConfig;
+import io.epochsync.cluster.runtime.FileOrigin;
 import io.epochsync.cluster.runtime.NodeRuntime;
 import io.epochsync.cluster.runtime.NodeStatistics;
 import io.epochsync.cluster.runtime.Readiness;
@@ -49,7 +50,8 @@ public final class ClusterNode {
   private final NodeRuntime runtime;
   private final EventLoop loop;
   private final DataPlane.Factory dataPlaneFactory;
-  private final @Nullable Supplier<CompletableFuture<Void>> markerRenewer;
+  private final FileOrigin origin;
+  private final Supplier<CompletableFuture<Void>> markerRenewer;
   private final ReadinessMonitor readiness;
   private final FailureLog declarationFailures;
   private final CompletableFuture<Void> stopRequest = new CompletableFuture<>();
@@ -64,8 +66,10 @@ public final class ClusterNode {
   private ClusterNode(
       ClusterNodeConfig config,
       NodeRuntime runtime,
-      @Nullable Supplier<CompletableFuture<Void>> markerRenewer,
+      FileOrigin origin,
+      Supplier<CompletableFuture<Void>> markerRenewer,
       DataPlane.Factory dataPlaneFactory) {
+    this.origin = origin;
     this.markerRenewer = markerRenewer;
     this.config = config;
     this.runtime = runtime;
@@ -80,36 +84,19 @@ public final class ClusterNode {
    *
    * @param createCluster permits the seed with the lowest node ID to create a cluster, if every
    *     seed answers that it belongs to none. It has no effect in any other case.
+   * @param origin on copies, the node serves no data until its {@link CloneCheck} has ended
+   * @param markerRenewer durably replaces the marker from which {@code origin} follows, on any
+   *     thread
    */
   public static ClusterNode start(
       ClusterNodeConfig config,
       NodeRuntime runtime,
       boolean createCluster,
+      FileOrigin origin,
+      Supplier<CompletableFuture<Void>> markerRenewer,
       DataPlane.Factory dataPlaneFactory) {
-    return start(
-        config,
-        runtime,
-        createCluster,
-        /* hasCopiedFiles= */ false,
-        /* markerRenewer= */ null,
-        dataPlaneFactory);
-  }
-
-  /**
-   * With {@code hasCopiedFiles}, the node serves no data until its {@link CloneCheck} has ended.
-   *
-   * @param markerRenewer durably replaces the marker from which {@code hasCopiedFiles} follows, on
-   *     any thread. It is null if the nodes have no markers.
-   */
-  public static ClusterNode start(
-      ClusterNodeConfig config,
-      NodeRuntime runtime,
-      boolean createCluster,
-      boolean hasCopiedFiles,
-      @Nullable Supplier<CompletableFuture<Void>> markerRenewer,
-      DataPlane.Factory dataPlaneFactory) {
-    ClusterNode node = new ClusterNode(config, runtime, markerRenewer, dataPlaneFactory);
-    if (!hasCopiedFiles) {
+    ClusterNode node = new ClusterNode(config, runtime, origin, markerRenewer, dataPlaneFactory);
+    if (origin == FileOrigin.ORIGINAL) {
       node.cloneDecision.complete(null);
       node.cloneAdoption.complete(null);
     }
@@ -284,7 +271,7 @@ public final class ClusterNode {
   private void joinCluster(StateCache cache, boolean createCluster) {
     stateCache = cache;
     CloneCheck cloneCheck =
-        new CloneCheck(loop, cache, config.restoreName(), cloneDecision, cloneAdoption);
+        new CloneCheck(loop, cache, config.restoreName(), origin, cloneDecision, cloneAdoption);
     Discovery discovery = new Discovery(config, loop, runtime.network(), cache);
     CompletableFuture<Void> joining =
         new ClusterFormation(config, loop, discovery, cache, readiness::reportWaiting)

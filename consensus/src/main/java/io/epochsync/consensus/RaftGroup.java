@@ -51,6 +51,9 @@ public interface RaftGroup {
    */
   long getRecoveryMillis();
 
+  /** Returns whether no leader has been established since that restart. */
+  boolean isRecovering();
+
   /**
    * Returns whether a restart guard has found a majority of the voters on copied logs or none, and
    * no leader has been established since. Committed entries can then be lost.

@@ -1,32 +1,40 @@
 package io.epochsync.server;
 
+import io.epochsync.cluster.runtime.FileOrigin;
 import io.epochsync.consensus.runtime.Failures;
 import io.epochsync.storage.DurableFiles;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * An empty file whose name is its own creation time. A copy of it has another creation time, while
- * a restart, a power loss, a rename and a snapshot of the whole file system keep it.
+ * Empty files whose names end with their own creation times. A copy of one has another creation
+ * time, while a restart, a power loss, a rename and a snapshot of the whole file system keep it.
+ *
+ * <p>A restore in place keeps the creation time of each existing file. So each renewal deletes the
+ * older of two markers, which such a restore must create again. The directory's own marker is never
+ * renewed, and so tells that restore from a copy of all files.
  */
 record CloneMarker(Path dataDirectory) {
   static final long RENEWAL_MILLIS = 60_000;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(CloneMarker.class);
   private static final String PREFIX = "created-";
+  private static final String DIRECTORY_PREFIX = PREFIX + "directory-";
+  private static final Pattern DIGITS = Pattern.compile("[0-9]+");
 
   /**
    * Exists from the first marker on. A copy of a running node can miss a marker that is being
@@ -34,15 +42,15 @@ record CloneMarker(Path dataDirectory) {
    */
   private static final String REQUIRED_FILE_NAME = PREFIX + "required";
 
-  /** Returns whether the files of the data directory were copied since the last renewal. */
-  boolean isClone() throws IOException {
+  /** Returns whether and how the files of the data directory were copied since the last renewal. */
+  FileOrigin readOrigin() throws IOException {
     List<Path> markers = listMarkers();
-    for (Path marker : markers) {
-      if (!marker.equals(getExpectedPath(marker))) {
-        return true;
-      }
+    if (markers.isEmpty()
+        ? Files.notExists(dataDirectory.resolve(REQUIRED_FILE_NAME))
+        : areOriginal(markers, PREFIX)) {
+      return FileOrigin.ORIGINAL;
     }
-    return markers.isEmpty() && Files.exists(dataDirectory.resolve(REQUIRED_FILE_NAME));
+    return hasOriginalDirectory() ? FileOrigin.RESTORED_IN_PLACE : FileOrigin.COPIED;
   }
 
   /**
@@ -81,42 +89,72 @@ record CloneMarker(Path dataDirectory) {
   }
 
   /**
-   * Each step leaves a marker, and leaves {@link #isClone} either unchanged or false, also after a
-   * power loss.
+   * Each step leaves a durable marker, and leaves {@link #readOrigin} either unchanged or {@code
+   * ORIGINAL}, also after a power loss. With two original markers, that needs one sync.
    */
   private void renewMarker() throws IOException {
-    List<Path> markers = listMarkers();
-    Path temporary = dataDirectory.resolve("created.tmp");
-    Files.deleteIfExists(temporary);
-    try (FileChannel file =
-        FileChannel.open(temporary, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
-      file.force(true);
+    List<Path> obsoleteFiles = new ArrayList<>(listMarkers());
+    if (obsoleteFiles.size() > 1 && areOriginal(obsoleteFiles, PREFIX)) {
+      obsoleteFiles.remove(Collections.max(obsoleteFiles));
+    } else {
+      obsoleteFiles.remove(createMarker(PREFIX));
+      DurableFiles.syncDirectory(dataDirectory);
     }
-    Path current =
-        Files.move(temporary, getExpectedPath(temporary), StandardCopyOption.ATOMIC_MOVE);
+    obsoleteFiles.remove(createMarker(PREFIX));
+    for (Path file : obsoleteFiles) {
+      Files.delete(file);
+    }
     DurableFiles.syncDirectory(dataDirectory);
+
     Path requiredFile = dataDirectory.resolve(REQUIRED_FILE_NAME);
-    if (Files.notExists(requiredFile)) {
-      Files.createFile(requiredFile);
-    }
-    for (Path marker : markers) {
-      if (!marker.equals(current)) {
-        Files.delete(marker);
+    if (Files.notExists(requiredFile) || !hasOriginalDirectory()) {
+      Files.write(requiredFile, new byte[0]);
+      for (Path file : listFiles(DIRECTORY_PREFIX)) {
+        Files.delete(file);
       }
+      createMarker(DIRECTORY_PREFIX);
+      DurableFiles.syncDirectory(dataDirectory);
     }
-    DurableFiles.syncDirectory(dataDirectory);
   }
 
-  private Path getExpectedPath(Path file) throws IOException {
+  private Path createMarker(String prefix) throws IOException {
+    Path temporary = dataDirectory.resolve("created.tmp");
+    Files.deleteIfExists(temporary);
+    Files.createFile(temporary);
+    return Files.move(
+        temporary, getExpectedPath(temporary, prefix), StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  private boolean hasOriginalDirectory() throws IOException {
+    List<Path> files = listFiles(DIRECTORY_PREFIX);
+    return !files.isEmpty() && areOriginal(files, DIRECTORY_PREFIX);
+  }
+
+  private boolean areOriginal(List<Path> files, String prefix) throws IOException {
+    for (Path file : files) {
+      if (!file.equals(getExpectedPath(file, prefix))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private Path getExpectedPath(Path file, String prefix) throws IOException {
     return dataDirectory.resolve(
-        PREFIX + Files.readAttributes(file, BasicFileAttributes.class).creationTime().toMillis());
+        prefix + Files.readAttributes(file, BasicFileAttributes.class).creationTime().toMillis());
   }
 
   List<Path> listMarkers() throws IOException {
+    return listFiles(PREFIX);
+  }
+
+  private List<Path> listFiles(String prefix) throws IOException {
     try (Stream<Path> files = Files.list(dataDirectory)) {
-      return files
-          .filter(file -> file.getFileName().toString().matches(PREFIX + "[0-9]+"))
-          .toList();
+      return files.filter(file -> isMarkerName(file.getFileName().toString(), prefix)).toList();
     }
+  }
+
+  private static boolean isMarkerName(String name, String prefix) {
+    return name.startsWith(prefix) && DIGITS.matcher(name.substring(prefix.length())).matches();
   }
 }

@@ -145,7 +145,7 @@ public final class Node implements AutoCloseable {
             clusterConfig,
             runtime,
             createsCluster,
-            cloneMarker.isClone(),
+            cloneMarker.readOrigin(),
             () -> cloneMarker.requestRenewal(markerExecutor),
             new DataPlanes(runtime.getMainLoop()::getMonotonicMillis, dataConfig));
     var _ =

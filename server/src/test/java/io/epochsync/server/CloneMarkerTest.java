@@ -2,16 +2,21 @@ package io.epochsync.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochsync.cluster.runtime.FileOrigin;
 import io.epochsync.consensus.UnavailableException;
 import io.epochsync.core.testing.Conditions;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 final class CloneMarkerTest {
+  /** Longer than the resolution of creation times. */
+  private static final long TICK_MILLIS = 20;
+
   @Test
   void restoreInPlaceIsDetectedAfterARenewal(@TempDir Path directory) throws Exception {
     CloneMarker marker = new CloneMarker(directory);
@@ -28,11 +33,46 @@ final class CloneMarkerTest {
       copiedMarker = firstMarker[0];
       Conditions.waitUntil("the marker is replaced", () -> Files.notExists(firstMarker[0]));
     }
-    assertThat(marker.isClone()).isFalse();
+    assertThat(marker.readOrigin()).isEqualTo(FileOrigin.ORIGINAL);
 
     Files.createFile(copiedMarker);
 
-    assertThat(marker.isClone()).isTrue();
+    assertThat(marker.readOrigin()).isEqualTo(FileOrigin.RESTORED_IN_PLACE);
+  }
+
+  @Test
+  void eachRenewalDeletesAMarker(@TempDir Path directory) throws Exception {
+    CloneMarker marker = new CloneMarker(directory);
+    renewMarker(marker);
+    for (int count = 0; count < 5; count++) {
+      List<Path> markers = marker.listMarkers();
+
+      renewMarker(marker);
+
+      assertThat(markers).anyMatch(Files::notExists);
+      assertThat(marker.listMarkers()).hasSizeBetween(1, 2);
+      assertThat(marker.readOrigin()).isEqualTo(FileOrigin.ORIGINAL);
+    }
+  }
+
+  @Test
+  void copyOfAllFilesIsNoRestoreInPlace(@TempDir Path source, @TempDir Path target)
+      throws Exception {
+    renewMarker(new CloneMarker(source));
+    Thread.sleep(TICK_MILLIS);
+    try (var files = Files.newDirectoryStream(source)) {
+      for (Path file : files) {
+        Files.copy(file, target.resolve(file.getFileName()));
+      }
+    }
+    CloneMarker marker = new CloneMarker(target);
+    assertThat(marker.readOrigin()).isEqualTo(FileOrigin.COPIED);
+    Path copiedMarker = marker.listMarkers().getFirst();
+
+    renewMarker(marker);
+    assertThat(marker.readOrigin()).isEqualTo(FileOrigin.ORIGINAL);
+    Files.createFile(copiedMarker);
+    assertThat(marker.readOrigin()).isEqualTo(FileOrigin.RESTORED_IN_PLACE);
   }
 
   @Test
@@ -47,14 +87,25 @@ final class CloneMarkerTest {
   @Test
   void copyThatHasMissedTheMarkerIsDetected(@TempDir Path directory) throws Exception {
     CloneMarker marker = new CloneMarker(directory);
-    assertThat(marker.isClone()).as("a directory that has never had a marker").isFalse();
+    assertThat(marker.readOrigin())
+        .as("a directory that has never had a marker")
+        .isEqualTo(FileOrigin.ORIGINAL);
     try (ScheduledExecutorService executor = Executors.newSingleThreadScheduledExecutor()) {
       marker.requestRenewal(executor).get();
     }
-    assertThat(marker.isClone()).isFalse();
+    assertThat(marker.readOrigin()).isEqualTo(FileOrigin.ORIGINAL);
 
-    Files.delete(marker.listMarkers().getFirst());
+    for (Path file : marker.listMarkers()) {
+      Files.delete(file);
+    }
 
-    assertThat(marker.isClone()).isTrue();
+    assertThat(marker.readOrigin()).isEqualTo(FileOrigin.RESTORED_IN_PLACE);
+  }
+
+  private static void renewMarker(CloneMarker marker) throws Exception {
+    Thread.sleep(TICK_MILLIS);
+    try (ScheduledExecutorService executor = Executors.newSingleThreadScheduledExecutor()) {
+      marker.requestRenewal(executor).get();
+    }
   }
 }

@@ -10,6 +10,7 @@ import io.epochsync.simulation.cluster.ClusterShape;
 import io.epochsync.simulation.cluster.SimulatedNode;
 import io.epochsync.simulation.workload.DirectReader;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -34,7 +35,7 @@ final class CopiedFilesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {3, 4})
+  @ValueSource(ints = {3, 4, 12})
   void nodesThatWereDownSinceTheCopyHideNoRestore(int nodeCount) {
     Scenario scenario = createScenario(nodeCount);
     restoreBeforePurge(scenario);
@@ -101,6 +102,71 @@ final class CopiedFilesTest {
         .hasMessageContaining("to match given predicate");
   }
 
+  /** The nodes stop before those outside the removal's partitions have heard of it. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"purge", "revoke", "device", "move", "sharing", "discharge", "suspension"})
+  void restoreInPlaceOfManyNodesIsDetectedRightAfterARemoval(String removal) {
+    Scenario scenario = createScenario(16);
+    scenario.awaitResult(scenario.administrator.createTeam("east"));
+    List<SimulatedNode> nodes = scenario.cluster.getNodes();
+    List<SimulatedNode> teamNodes = scenario.listNodesOfNorth();
+    List<SimulatedNode.Backup> copies = nodes.stream().map(SimulatedNode::createBackup).toList();
+    String user = Scenario.NURSE.user();
+    CompletableFuture<?> call =
+        switch (removal) {
+          case "purge" -> scenario.administrator.purgePatient("p1", List.of());
+          case "revoke" -> scenario.administrator.setMembership("north", user, false);
+          case "device" -> scenario.administrator.revokeDevice(Scenario.NURSE);
+          case "sharing" -> scenario.administrator.assignPatient("p1", List.of("south", "east"));
+          case "discharge" -> scenario.administrator.assignPatient("p1", List.of());
+          case "move" -> scenario.administrator.assignPatient("p1", List.of("south"));
+          default -> scenario.administrator.setSuspension(user, true);
+        };
+    scenario.awaitResult(call);
+    scenario.cluster.getCheckers().disableChecks();
+    nodes.forEach(node -> node.restoreBackup(copies.get(node.getId())));
+
+    // The team must refuse the pull by itself, without the nodes of the directory.
+    teamNodes.forEach(node -> node.startAfterRestoreInPlace(copies.get(node.getId())));
+    scenario.scheduler.runFor(20_000);
+    for (SimulatedNode node : teamNodes) {
+      DirectReader reader = new DirectReader(scenario.cluster, Scenario.NURSE, "north");
+      assertThat(scenario.pullEvents(reader, node)).isEmpty();
+    }
+    nodes.forEach(node -> node.startAfterRestoreInPlace(copies.get(node.getId())));
+
+    assertClosure(scenario, true);
+  }
+
+  @Test
+  void everyNodeRenewsItsMarkerSoonAfterARemoval() {
+    Scenario scenario = createScenario(16);
+    List<SimulatedNode> nodes = scenario.cluster.getNodes();
+    List<Long> versions = nodes.stream().map(SimulatedNode::getMarkerVersion).toList();
+    scenario.scheduler.runFor(5_000);
+    assertThat(nodes).allMatch(node -> node.getMarkerVersion() == versions.get(node.getId()));
+
+    scenario.awaitResult(scenario.administrator.setMembership("north", "nurse", false));
+    scenario.scheduler.runFor(1_100);
+
+    assertThat(nodes).allMatch(node -> node.getMarkerVersion() > versions.get(node.getId()));
+  }
+
+  @Test
+  void restoreInPlaceOfOneReplicaClosesNothing() {
+    Scenario scenario = createScenario(16);
+    SimulatedNode node = scenario.listNodesOfNorth().getFirst();
+    SimulatedNode.Backup copy = node.createBackup();
+    scenario.awaitResult(scenario.administrator.purgePatient("p1", List.of()));
+    scenario.scheduler.runFor(2_000);
+
+    node.restoreBackup(copy);
+    node.startAfterRestoreInPlace(copy);
+
+    assertClosure(scenario, false);
+  }
+
   @Test
   void undecidedCopiesAnswerTheSuspensionCheck() {
     Scenario scenario = createScenario(3);
@@ -136,7 +202,7 @@ final class CopiedFilesTest {
 
   /** In each cluster, the largest minority is moved, or one node of it is wiped instead. */
   @ParameterizedTest
-  @ValueSource(ints = {3, 4, 5, 7})
+  @ValueSource(ints = {3, 4, 5, 7, 12})
   void minorityOfCopiedOrEmptyDisksClosesNothing(int nodeCount) {
     Scenario scenario = createScenario(nodeCount);
     List<SimulatedNode> nodes = scenario.cluster.getNodes();

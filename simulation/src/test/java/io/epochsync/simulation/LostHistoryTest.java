@@ -9,6 +9,7 @@ import io.epochsync.cluster.api.ClusterService;
 import io.epochsync.consensus.runtime.EventLoop.Priority;
 import io.epochsync.core.access.Target;
 import io.epochsync.core.model.Author;
+import io.epochsync.core.model.Lists;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ErrorCode;
 import io.epochsync.simulation.cluster.ClusterShape;
@@ -133,6 +134,35 @@ final class LostHistoryTest {
                           .openCluster(AdminCall.of("operator"))))
           .hasStackTraceContaining("closed permanently");
     }
+  }
+
+  /** Nothing but the comparison after the restart makes the two partitions exchange a message. */
+  @Test
+  void rollbackOfAMajorityClosesALargeClusterWhoseOtherNodesKeepRunning() {
+    Scenario scenario =
+        new Scenario(new ClusterShape(12, 48, 3, 1 << 20, 1L << 30, Long.MAX_VALUE, 300_000));
+    List<SimulatedNode> teamNodes = scenario.listNodesOfNorth();
+    List<SimulatedNode> followers = Lists.subtract(teamNodes, List.of(scenario.leader));
+    SimulatedNode remainingNode = followers.getLast();
+    List<SimulatedNode> restoredNodes = Lists.subtract(teamNodes, List.of(remainingNode));
+    // The checkers observe a process until it ends.
+    scenario.cluster.getCheckers().disableChecks();
+    teamNodes.forEach(SimulatedNode::killProcess);
+    startNodes(scenario, teamNodes);
+    List<SimulatedNode.Backup> copies =
+        restoredNodes.stream().map(SimulatedNode::createBackup).toList();
+    scenario.isolateNode(remainingNode);
+    scenario.awaitResult(scenario.administrator.setMembership("north", "locum", true));
+    scenario.scheduler.runFor(2_000);
+
+    restoredNodes.forEach(node -> node.restoreBackup(copies.get(restoredNodes.indexOf(node))));
+    scenario.cluster.getNetwork().unblockLinks();
+    restoredNodes.forEach(SimulatedNode::startProcess);
+    scenario.scheduler.runFor(10_000);
+
+    assertThat(scenario.cluster.getNodes())
+        .filteredOn(node -> !teamNodes.contains(node))
+        .allMatch(node -> node.getProcess().isClosed());
   }
 
   /** Untrimmed answers to lost requests wait in the outboxes of the other nodes. */

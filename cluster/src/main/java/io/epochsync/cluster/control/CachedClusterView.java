@@ -6,7 +6,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.epochsync.cluster.api.ClusterStatus;
 import io.epochsync.cluster.control.replica.ReplicaManager;
 import io.epochsync.cluster.control.rpc.ControllerClient;
-import io.epochsync.cluster.control.rpc.LeaderTable;
+import io.epochsync.cluster.control.rpc.HintUpdate;
 import io.epochsync.cluster.control.state.ClusterState;
 import io.epochsync.cluster.control.state.DetectedLosses;
 import io.epochsync.cluster.control.state.ErasureRecord;
@@ -16,6 +16,7 @@ import io.epochsync.cluster.control.state.InconsistencyRecord;
 import io.epochsync.cluster.control.state.NodeRecord;
 import io.epochsync.cluster.control.state.Placement;
 import io.epochsync.cluster.control.state.ShardStateCache;
+import io.epochsync.cluster.runtime.RequestBatcher;
 import io.epochsync.cluster.spi.ClusterView;
 import io.epochsync.consensus.Member;
 import io.epochsync.consensus.RaftGroup;
@@ -52,6 +53,8 @@ final class CachedClusterView implements ClusterView {
   private final RequestBatcher creations;
   private final int[] leaderHints;
   private final @Nullable Route[] routes;
+  private List<Integer> nodes = List.of();
+  private long nodesTopologyVersion = -1;
 
   CachedClusterView(
       Shard shard,
@@ -82,14 +85,8 @@ final class CachedClusterView implements ClusterView {
     routes = new Route[leaderHints.length];
   }
 
-  /** Takes the leaders that {@code table} names, and keeps the last known one elsewhere. */
-  void updateLeaderHints(LeaderTable table) {
-    List<Integer> leaderNodes = table.decodeLeaderNodes();
-    for (int partition = 0; partition < leaderNodes.size(); partition++) {
-      if (leaderNodes.get(partition) != RaftGroup.NO_LEADER) {
-        leaderHints[partition] = leaderNodes.get(partition);
-      }
-    }
+  void updateLeaderHints(List<HintUpdate.Leader> leaders) {
+    leaders.forEach(leader -> leaderHints[leader.partition()] = leader.node());
   }
 
   @Override
@@ -151,8 +148,8 @@ final class CachedClusterView implements ClusterView {
   }
 
   @Override
-  public CompletableFuture<Void> renewCloneMarkers() {
-    return shard.callShard(Shard.MAIN_INDEX, markers::renewMarkers);
+  public CompletableFuture<Void> renewCloneMarkers(int partition) {
+    return shard.callShard(Shard.MAIN_INDEX, () -> markers.renewMarkers(partition));
   }
 
   @Override
@@ -213,10 +210,15 @@ final class CachedClusterView implements ClusterView {
 
   @Override
   public List<Integer> getNodes() {
-    return state.getNodes().stream()
-        .filter(node -> node.mode() != ClusterStatus.NodeMode.REMOVED)
-        .map(NodeRecord::getId)
-        .toList();
+    if (nodesTopologyVersion != state.getTopologyVersion()) {
+      nodesTopologyVersion = state.getTopologyVersion();
+      nodes =
+          state.getNodes().stream()
+              .filter(node -> node.mode() != ClusterStatus.NodeMode.REMOVED)
+              .map(NodeRecord::getId)
+              .toList();
+    }
+    return nodes;
   }
 
   @Override

@@ -5,6 +5,7 @@ import io.epochsync.cluster.control.state.HistoryLoss;
 import io.epochsync.cluster.control.state.HistoryRecord;
 import io.epochsync.cluster.control.state.Placement;
 import io.epochsync.cluster.control.state.StateCache;
+import io.epochsync.cluster.runtime.FileOrigin;
 import io.epochsync.cluster.runtime.RpcTypes;
 import io.epochsync.consensus.Member;
 import io.epochsync.consensus.RaftHost;
@@ -33,12 +34,15 @@ public final class CloneCheck {
   private static final long PEER_TIMEOUT_MILLIS = 1_000;
   private static final long RETRY_MILLIS = 100;
 
+  /** Limits each node to about 1,000 requests per second, whatever the number of copies. */
+  private static final long RETRY_MILLIS_PER_NODE = 1;
+
   private final EventLoop loop;
   private final StateCache cache;
   private final CompletableFuture<Void> completion;
   private final CompletableFuture<Void> adoption;
   private final @Nullable String restoreName;
-  private final boolean hasCopiedFiles;
+  private final FileOrigin origin;
 
   /** The partitions of which a majority of the voters has answered from current files. */
   private final Set<Integer> currentPartitions = ConcurrentHashMap.newKeySet();
@@ -54,10 +58,12 @@ public final class CloneCheck {
   /**
    * @param hasCurrentFiles false for a node that has started on copied files or on none, and has
    *     not caught up
+   * @param isRestoredInPlace whether those files have replaced its own later ones
    * @param restoreCount that of the node's history
    * @param topologyVersion that of the node's cluster state
    */
-  private record Response(boolean hasCurrentFiles, int restoreCount, long topologyVersion) {}
+  private record Response(
+      boolean hasCurrentFiles, boolean isRestoredInPlace, int restoreCount, long topologyVersion) {}
 
   /**
    * @param completion is complete already unless the files are copies. Otherwise this check
@@ -69,13 +75,14 @@ public final class CloneCheck {
       EventLoop loop,
       StateCache cache,
       @Nullable String restoreName,
+      FileOrigin origin,
       CompletableFuture<Void> completion,
       CompletableFuture<Void> adoption) {
     this.adoption = adoption;
     this.loop = loop;
     this.cache = cache;
     this.completion = completion;
-    hasCopiedFiles = !completion.isDone();
+    this.origin = origin;
     startHistory = cache.getState().getHistory();
     this.restoreName = restoreName;
   }
@@ -87,7 +94,7 @@ public final class CloneCheck {
 
   /** Returns whether the node has started on copied files. */
   boolean hasCopiedFiles() {
-    return hasCopiedFiles;
+    return origin != FileOrigin.ORIGINAL;
   }
 
   /**
@@ -117,7 +124,7 @@ public final class CloneCheck {
    * Returns the nodes whose files decide the check. A node without a voter of a partition has
    * nothing to catch up with, so its files prove nothing.
    */
-  static List<Integer> listVoterNodes(ClusterState state, RaftHost host) {
+  private static List<Integer> listVoterNodes(ClusterState state, RaftHost host) {
     return state.getPartitionPlacements().stream()
         .flatMap(placement -> placement.voters().stream())
         .map(Member::node)
@@ -135,6 +142,7 @@ public final class CloneCheck {
                     CODEC.encode(
                         new Response(
                             isAdopted() && cache.getDiskId() == StateCache.NO_DISK_ID,
+                            isRestoredInPlace(),
                             countRestores(),
                             cache.getState().getTopologyVersion()))));
     loop.execute(() -> askNodes(host, reporter));
@@ -190,7 +198,7 @@ public final class CloneCheck {
               node -> responses.containsKey(node) && !hasCurrentFiles(responses, node);
           if (!completion.isDone()
               && !isDeclaring()
-              && isRestore(cache.getState(), nodes, isStale)
+              && isRestore(responses, nodes, isStale)
               && hasLatestTopology) {
             var _ =
                 reporter.reportLoss(
@@ -202,14 +210,16 @@ public final class CloneCheck {
                             + nodes.size()
                             + " nodes have started on copied files or on none"));
           }
-          loop.schedule(RETRY_MILLIS, () -> askNodes(host, reporter));
+          loop.schedule(
+              Math.max(RETRY_MILLIS, RETRY_MILLIS_PER_NODE * nodes.size()),
+              () -> askNodes(host, reporter));
         },
         loop::halt);
   }
 
   private boolean isMove(Map<Integer, Response> responses, List<Integer> nodes) {
     return hasLatestHistory(responses)
-        && !isRestore(cache.getState(), nodes, node -> !hasCurrentFiles(responses, node));
+        && !isRestore(responses, nodes, node -> !hasCurrentFiles(responses, node));
   }
 
   private void recordCurrentPartitions(Map<Integer, Response> responses) {
@@ -231,11 +241,18 @@ public final class CloneCheck {
     return responses.values().stream().allMatch(answer -> answer.restoreCount <= countRestores());
   }
 
+  private boolean isRestore(
+      Map<Integer, Response> responses, List<Integer> nodes, IntPredicate isStale) {
+    return hasStaleHalf(cache.getState(), nodes, isStale)
+        || hasRestoredPartition(responses, node -> isStale.test(node) && nodes.contains(node));
+  }
+
   /**
    * Returns whether half of {@code nodes} are stale, and a group has no majority on the others.
    * Such a majority includes a voter of each commit, so that group has lost nothing.
    */
-  static boolean isRestore(ClusterState state, List<Integer> nodes, IntPredicate isStale) {
+  private static boolean hasStaleHalf(
+      ClusterState state, List<Integer> nodes, IntPredicate isStale) {
     Set<Integer> currentNodes =
         nodes.stream().filter(node -> !isStale.test(node)).collect(Collectors.toSet());
     int staleCount = nodes.size() - currentNodes.size();
@@ -246,14 +263,36 @@ public final class CloneCheck {
             .allMatch(placement -> hasMajority(placement, currentNodes::contains));
   }
 
+  /**
+   * A removal renews the markers of the partitions that it changes, and the other nodes only a
+   * second later. A restore in place can therefore leave only the voters of one partition stale.
+   */
+  private boolean hasRestoredPartition(Map<Integer, Response> responses, IntPredicate isStale) {
+    IntPredicate isRestored =
+        node -> {
+          Response response = responses.get(node);
+          return node == cache.getLocalNode()
+              ? isRestoredInPlace()
+              : response != null && response.isRestoredInPlace;
+        };
+    return cache.getState().getPartitionPlacements().stream()
+        .filter(
+            placement -> placement.voters().stream().mapToInt(Member::node).anyMatch(isRestored))
+        .anyMatch(placement -> hasMajority(placement, isStale));
+  }
+
+  private boolean isRestoredInPlace() {
+    return origin == FileOrigin.RESTORED_IN_PLACE && !isAdopted();
+  }
+
   private static boolean hasMajority(Placement placement, IntPredicate isCounted) {
     List<Member> voters = placement.voters();
     return 2 * voters.stream().mapToInt(Member::node).filter(isCounted).count() > voters.size();
   }
 
   private static boolean hasCurrentFiles(Map<Integer, Response> responses, int node) {
-    Response answer = responses.get(node);
-    return answer != null && answer.hasCurrentFiles;
+    Response response = responses.get(node);
+    return response != null && response.hasCurrentFiles;
   }
 
   private CompletableFuture<Optional<Response>> askNode(RaftHost host, int node) {

@@ -3,7 +3,8 @@ package io.epochsync.cluster.control;
 import io.epochsync.cluster.control.discovery.Discovery;
 import io.epochsync.cluster.control.rpc.ControllerClient;
 import io.epochsync.cluster.control.rpc.HeartbeatResponse;
-import io.epochsync.cluster.control.rpc.LeaderTable;
+import io.epochsync.cluster.control.rpc.HintRequest;
+import io.epochsync.cluster.control.rpc.HintUpdate;
 import io.epochsync.cluster.control.state.LeaderPenalty;
 import io.epochsync.cluster.control.state.NodeDescriptor;
 import io.epochsync.cluster.control.state.NodeFaults;
@@ -36,12 +37,13 @@ final class HeartbeatSender {
       Discovery discovery,
       JoinedShards shards,
       PressureMeter pressureMeter,
-      LinkMonitor links) {}
+      LinkMonitor links,
+      MarkerRenewal markers) {}
 
   private final ClusterNodeConfig config;
   private final EventLoop loop;
   private final Components node;
-  private int leaderTableChecksum = LeaderTable.EMPTY.checksum();
+  private HintUpdate.Position hintPosition = HintUpdate.Position.START;
   private LeaderPenalty penalty = LeaderPenalty.NONE;
   private int failureCount;
   private long contactExpiryMillis = Long.MIN_VALUE;
@@ -102,9 +104,14 @@ final class HeartbeatSender {
   }
 
   private void sendReport(NodeReport report) {
+    HintRequest hints =
+        new HintRequest(
+            hintPosition,
+            node.shards().getMainShard().getDataPlane().measureCapacity().roundDown(),
+            node.markers().getRemovalCount());
     Futures.continueOnLoop(
         loop,
-        node.controller().sendHeartbeat(report, leaderTableChecksum),
+        node.controller().sendHeartbeat(report, hints),
         response -> handleResponse(report, response),
         this::handleFailure);
   }
@@ -116,9 +123,9 @@ final class HeartbeatSender {
     failureCount = 0;
     recordContact();
     penalty = response.penalty();
-    LeaderTable table = response.leaderTable();
-    if (table != null) {
-      leaderTableChecksum = table.checksum();
+    hintPosition = response.hints().position();
+    if (response.hints().hasRemoval()) {
+      var _ = node.markers().renewLocalMarker();
     }
     node.shards().sendToAll(shard -> shard.applyHeartbeatResponse(report, response));
     scheduleHeartbeat(config.control().heartbeatMillis());

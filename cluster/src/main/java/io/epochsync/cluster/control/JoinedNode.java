@@ -26,7 +26,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /** Connects the components of a node that belongs to a cluster. Runs on the main shard's loop. */
 public final class JoinedNode {
@@ -51,7 +50,7 @@ public final class JoinedNode {
       Discovery discovery,
       ReadinessMonitor readiness,
       CloneCheck cloneCheck,
-      @Nullable Supplier<CompletableFuture<Void>> markerRenewer,
+      Supplier<CompletableFuture<Void>> markerRenewer,
       DataPlane.Factory dataPlaneFactory) {}
 
   private JoinedNode(
@@ -59,6 +58,7 @@ public final class JoinedNode {
       RaftHost mainHost,
       ControllerClient controller,
       ControllerHost controllerHost,
+      MarkerRenewal markers,
       JoinedShards shards) {
     this.controllerHost = controllerHost;
     this.shards = shards;
@@ -85,7 +85,8 @@ public final class JoinedNode {
                 context.discovery(),
                 shards,
                 new PressureMeter(context.runtime().cpuPressurePermille(), mainHost::getLogStatus),
-                new LinkMonitor(loop, mainHost.getRpc(), cache)));
+                new LinkMonitor(loop, mainHost.getRpc(), cache),
+                markers));
   }
 
   /**
@@ -180,8 +181,7 @@ public final class JoinedNode {
     lossReporter.registerHandler();
     context.cloneCheck().start(hosts.getFirst(), lossReporter);
     MarkerRenewal markers =
-        new MarkerRenewal(
-            loop, hosts.getFirst(), cache, context.cloneCheck(), context.markerRenewer());
+        new MarkerRenewal(loop, rpc, cache, context.cloneCheck(), context.markerRenewer());
     ControllerHost controllerHost =
         new ControllerHost(loop, context.runtime().disk(), rpc, cache, context.config().control());
     List<ShardStateCache> copies =
@@ -206,6 +206,7 @@ public final class JoinedNode {
                     hosts.getFirst(),
                     controller,
                     controllerHost,
+                    markers,
                     new JoinedShards(main, shards)));
   }
 

@@ -6,7 +6,6 @@ import io.epochsync.cluster.control.replica.PartitionStorage;
 import io.epochsync.cluster.control.replica.ReplicaManager;
 import io.epochsync.cluster.control.rpc.ControllerClient;
 import io.epochsync.cluster.control.rpc.HeartbeatResponse;
-import io.epochsync.cluster.control.rpc.LeaderTable;
 import io.epochsync.cluster.control.state.NodeReport;
 import io.epochsync.cluster.control.state.ReplicaReport;
 import io.epochsync.cluster.control.state.ShardStateCache;
@@ -123,10 +122,8 @@ final class JoinedShard {
    * Applies the controller's {@code response} to {@code report}, as far as it concerns this shard.
    */
   void applyHeartbeatResponse(NodeReport report, HeartbeatResponse response) {
-    LeaderTable table = response.leaderTable();
-    if (table != null) {
-      view.updateLeaderHints(table);
-    }
+    view.updateLeaderHints(response.hints().leaders());
+    dataPlane.updateCapacities(response.hints().capacities());
     replicas.acknowledgeReports(report.replicas());
     response.transfers().forEach(replicas::transferLeadership);
   }

@@ -80,6 +80,7 @@ import io.epochsync.cluster.runtime.QueueStatistics;
 import io.epochsync.cluster.runtime.SchedulingDecision;
 import io.epochsync.cluster.spi.ClusterView;
 import io.epochsync.cluster.spi.DataPlane;
+import io.epochsync.cluster.spi.NodeCapacity;
 import io.epochsync.consensus.PeerRpc;
 import io.epochsync.consensus.RaftHost;
 import io.epochsync.consensus.ReplicaStatus;
@@ -440,6 +441,16 @@ final class ShardDataPlane implements DataPlane {
   @Override
   public boolean hasBulkLoad() {
     return bulkLoad.isUnderBulkLoad() || cacheWarmer.isInReassignmentBurst();
+  }
+
+  @Override
+  public NodeCapacity measureCapacity() {
+    return shortages.measureCapacity();
+  }
+
+  @Override
+  public void updateCapacities(List<NodeCapacity.Report> changes) {
+    shortages.updateCapacities(changes);
   }
 
   @Override

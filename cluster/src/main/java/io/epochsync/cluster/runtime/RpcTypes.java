@@ -106,8 +106,8 @@ public final class RpcTypes {
   /** Tells the receiver that the sender lacks memory or disk. */
   public static final int ANNOUNCE_SHORTAGE = 136;
 
-  /** Tells the receiver how much disk space the sender has. */
-  public static final int ANNOUNCE_DISK_SPACE = 137;
+  /** Returns the receiver's {@code NodeCapacity}. It needs no controller. */
+  public static final int READ_CAPACITY = 137;
 
   private RpcTypes() {}
 }

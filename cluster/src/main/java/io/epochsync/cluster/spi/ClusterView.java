@@ -40,8 +40,11 @@ public interface ClusterView {
   /** Closes the cluster. Completes when every reachable node refuses tablets, and never fails. */
   CompletableFuture<Void> reportLoss(HistoryLoss loss);
 
-  /** Completes when the nodes would detect a restore in place of files from before the call. */
-  CompletableFuture<Void> renewCloneMarkers();
+  /**
+   * Completes when the voters of {@code partition} would detect a restore in place of files from
+   * before the call.
+   */
+  CompletableFuture<Void> renewCloneMarkers(int partition);
 
   /** Returns the keys that verify cursors. The first one signs new cursors. */
   List<CursorKey> getCursorKeys();

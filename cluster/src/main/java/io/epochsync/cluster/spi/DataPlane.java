@@ -87,6 +87,13 @@ public interface DataPlane {
     return false;
   }
 
+  default NodeCapacity measureCapacity() {
+    return new NodeCapacity(Long.MAX_VALUE, 0, Long.MAX_VALUE);
+  }
+
+  /** Takes the changes of other nodes' capacities. Each answer to a heartbeat calls this method. */
+  default void updateCapacities(List<NodeCapacity.Report> changes) {}
+
   default boolean leadsPartition(int partition) {
     return false;
   }

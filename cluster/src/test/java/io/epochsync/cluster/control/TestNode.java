@@ -14,6 +14,7 @@ import io.epochsync.cluster.data.DataPlanes;
 import io.epochsync.cluster.data.admission.DataPlaneConfig;
 import io.epochsync.cluster.data.replica.PartitionReplica;
 import io.epochsync.cluster.runtime.ClusterNodeConfig;
+import io.epochsync.cluster.runtime.FileOrigin;
 import io.epochsync.cluster.runtime.MemoryPool;
 import io.epochsync.cluster.runtime.NodeRuntime;
 import io.epochsync.cluster.spi.ClusterView;
@@ -75,6 +76,8 @@ final class TestNode implements DataPlane {
                 supportedLevels,
                 () -> cpuPressurePermille.getAsInt()),
             createCluster,
+            FileOrigin.ORIGINAL,
+            CompletableFuture::allOf,
             (host, clusterView) -> {
               if (host.getShard().isMain()) {
                 view = clusterView;

@@ -143,6 +143,11 @@ final class Replica implements RaftReplica, EntryApplier.Listener {
   }
 
   @Override
+  public boolean isRecovering() {
+    return isRecovering;
+  }
+
+  @Override
   public boolean hasLostMajority() {
     return hasLostMajority;
   }
@@ -353,6 +358,7 @@ final class Replica implements RaftReplica, EntryApplier.Listener {
     } else if (participant == null) {
       guard.onContact(sender.node());
     } else if (body instanceof RaftMessage.Probe) {
+      participant.onNodeDown(sender.node()); // A probe from the leader shows that it has restarted.
       isRecovering |= getLeaderNode() == NO_LEADER;
       participant.onProbe(sender, message);
     } else {

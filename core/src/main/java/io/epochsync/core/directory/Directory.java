@@ -269,6 +269,12 @@ public final class Directory {
     return operation == null ? null : operation.result();
   }
 
+  /** Returns whether that request has started and not finished. */
+  public boolean isRunning(Target target, long requestId) {
+    DirectoryEntry entry = findEntry(target);
+    return entry != null && !entry.queue.isEmpty() && entry.queue.getFirst().id() == requestId;
+  }
+
   /**
    * Returns null if the result of {@code request} fits, or else a time on the ledger's clock after
    * which it does.

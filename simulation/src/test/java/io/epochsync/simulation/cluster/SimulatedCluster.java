@@ -48,6 +48,7 @@ public final class SimulatedCluster {
   private ClusterShape shape;
   private SimulatedNetwork network;
   private long skippedMillis;
+  private BiConsumer<Integer, Integer> frameListener = (_, _) -> {};
 
   /** Starts the nodes and waits until they are ready. */
   public SimulatedCluster(Scheduler scheduler, ClusterShape shape) {
@@ -72,13 +73,19 @@ public final class SimulatedCluster {
           new SimulatedNode(config, shape, network.addMachine(config.peerAddress()), checkers));
     }
     network.setFrameFilter(
-        (source, _, _) -> {
+        (source, target, _) -> {
+          frameListener.accept(source, target);
           nodes.get(source).pollMembershipChanges();
           return false;
         });
     nodes.forEach(SimulatedNode::startProcess);
     scheduler.runUntil(
         "the cluster forms", 60_000, () -> nodes.stream().allMatch(SimulatedNode::isReady));
+  }
+
+  /** Passes the source and the target node of each later frame to {@code listener}. */
+  public void setFrameListener(BiConsumer<Integer, Integer> listener) {
+    frameListener = listener;
   }
 
   public Scheduler getScheduler() {

@@ -8,6 +8,7 @@ import io.epochsync.cluster.data.admission.DiskSpace;
 import io.epochsync.cluster.data.admission.Shortage;
 import io.epochsync.cluster.data.replica.PartitionReplica;
 import io.epochsync.cluster.runtime.ClusterNodeConfig;
+import io.epochsync.cluster.runtime.FileOrigin;
 import io.epochsync.cluster.runtime.MemoryGrant;
 import io.epochsync.cluster.runtime.NodeRuntime;
 import io.epochsync.cluster.spi.DataPlane;
@@ -36,7 +37,7 @@ public final class SimulatedNode {
   public static final DataPlaneConfig.Quotas QUOTAS = new DataPlaneConfig.Quotas(300, 3_000);
 
   /** Everything that a node stores. */
-  public record Backup(SimulatedDisk disk, InMemoryStoreProvider stores) {}
+  public record Backup(SimulatedDisk disk, InMemoryStoreProvider stores, long markerVersion) {}
 
   private final ClusterNodeConfig config;
   private final ClusterShape shape;
@@ -59,6 +60,9 @@ public final class SimulatedNode {
   private final Map<Integer, UnaryOperator<byte[]>> responseEditors = new HashMap<>();
   private Shortage shortage;
   private DiskSpace diskSpace;
+
+  /** The number of renewals of the marker that identifies copied files. */
+  private long markerVersion;
 
   SimulatedNode(
       ClusterNodeConfig config, ClusterShape shape, SimulatedMachine machine, Checkers checkers) {
@@ -85,6 +89,23 @@ public final class SimulatedNode {
 
   /** With {@code hasCopiedFiles}, the process finds that its files are copies. */
   public void startProcess(boolean hasCopiedFiles) {
+    startProcess(hasCopiedFiles ? FileOrigin.COPIED : FileOrigin.ORIGINAL);
+  }
+
+  /**
+   * Starts a process after {@link #restoreBackup}, as if {@code backup} had overwritten the files.
+   * It notices that only if the marker was renewed after the backup.
+   */
+  public void startAfterRestoreInPlace(Backup backup) {
+    startProcess(
+        backup.markerVersion == markerVersion ? FileOrigin.ORIGINAL : FileOrigin.RESTORED_IN_PLACE);
+  }
+
+  public long getMarkerVersion() {
+    return markerVersion;
+  }
+
+  private void startProcess(FileOrigin origin) {
     hasUnstartedOldDisk = false;
     if (machine.isRunning()) {
       return;
@@ -110,8 +131,11 @@ public final class SimulatedNode {
                 NodeRuntime.RELEASE_LEVELS,
                 () -> 0),
             process == null,
-            hasCopiedFiles,
-            /* markerRenewer= */ null,
+            origin,
+            () -> {
+              markerVersion++;
+              return CompletableFuture.allOf();
+            },
             (host, view) -> {
               DataPlane dataPlane =
                   dataPlanes.createDataPlane(
@@ -165,7 +189,7 @@ public final class SimulatedNode {
   }
 
   public Backup createBackup() {
-    return new Backup(machine.getDisk().copy(), stores.copy());
+    return new Backup(machine.getDisk().copy(), stores.copy(), markerVersion);
   }
 
   /** Kills the process and replaces its disks. */

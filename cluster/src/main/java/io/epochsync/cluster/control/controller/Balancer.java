@@ -8,7 +8,6 @@ import io.epochsync.cluster.control.planning.LoadPlanner;
 import io.epochsync.cluster.control.planning.NodePlanner;
 import io.epochsync.cluster.control.planning.ReplicaPlanner;
 import io.epochsync.cluster.control.planning.ShardLeaderPlanner;
-import io.epochsync.cluster.control.rpc.LeaderTable;
 import io.epochsync.cluster.control.state.ClusterSettings;
 import io.epochsync.cluster.control.state.ClusterState;
 import io.epochsync.cluster.control.state.CursorKeyRing;
@@ -53,11 +52,11 @@ final class Balancer {
   private final ClusterState state;
   private final ControlConfig config;
   private final FailureDetector detector;
+  private final HintTable hints;
   private final SlowNodeDetector slowNodes;
   private final BulkPeriod bulkPeriod = new BulkPeriod();
   private final Map<Integer, List<LeaderTransfer>> transfersBySource = new HashMap<>();
   private Observation observation = new Observation(List.of());
-  private LeaderTable leaderTable = LeaderTable.EMPTY;
 
   /**
    * The topology version at which no move was due, or -1 if a node's health or faults have changed
@@ -69,15 +68,12 @@ final class Balancer {
   private long lastCountTransferRound;
   private long nextTransferRound = TRANSFER_ROUNDS;
 
-  Balancer(ClusterState state, ControlConfig config, FailureDetector detector) {
+  Balancer(ClusterState state, ControlConfig config, FailureDetector detector, HintTable hints) {
+    this.hints = hints;
     this.state = state;
     this.config = config;
     this.detector = detector;
     slowNodes = new SlowNodeDetector(state.getSettings().partitionCount());
-  }
-
-  LeaderTable getLeaderTable() {
-    return leaderTable;
   }
 
   LeaderPenalty getPenalty(NodeReport report) {
@@ -128,6 +124,7 @@ final class Balancer {
     Observation previous = observation;
     observation = detector.observeNodes(state.getNodes(), nowMillis);
     for (NodeRecord node : state.getNodes()) {
+      hints.recordSilence(node.getId(), observation.getNode(node.getId()).silenceMillis());
       NodeHealth oldHealth = previous.getHealth(node.getId());
       NodeHealth health = observation.getHealth(node.getId());
       if (health != oldHealth
@@ -142,11 +139,7 @@ final class Balancer {
         LOGGER.info("Node {} is {}", node.getId(), health);
       }
     }
-    leaderTable =
-        LeaderTable.fromLeaderNodes(
-            state.getPartitionPlacements().stream()
-                .map(placement -> observation.getLeaderNode(placement.group()))
-                .toList());
+    hints.recordLeaders(observation, state.getSettings().partitionCount());
   }
 
   private List<StateRecord> planSigningKey() {

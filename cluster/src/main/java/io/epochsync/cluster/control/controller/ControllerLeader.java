@@ -12,7 +12,7 @@ import io.epochsync.cluster.control.planning.TeamPlacement;
 import io.epochsync.cluster.control.rpc.ControllerRequest;
 import io.epochsync.cluster.control.rpc.ControllerResponse;
 import io.epochsync.cluster.control.rpc.HeartbeatResponse;
-import io.epochsync.cluster.control.rpc.LeaderTable;
+import io.epochsync.cluster.control.rpc.HintRequest;
 import io.epochsync.cluster.control.rpc.OperatorCall;
 import io.epochsync.cluster.control.state.ClusterState;
 import io.epochsync.cluster.control.state.CursorKeyRing;
@@ -55,6 +55,7 @@ final class ControllerLeader {
   private final ChangeQueue changes;
   private final CallRetention retention;
   private final FailureDetector detector;
+  private final HintTable hints;
   private final Balancer balancer;
   private boolean isStopped;
 
@@ -67,7 +68,9 @@ final class ControllerLeader {
     changes = new ChangeQueue(loop, group, stateMachine);
     retention = new CallRetention(loop);
     detector = new FailureDetector(config);
-    balancer = new Balancer(state, config, detector);
+    hints =
+        new HintTable(loop.getRandom().nextLong(1, Long.MAX_VALUE), 3 * config.heartbeatMillis());
+    balancer = new Balancer(state, config, detector, hints);
     scheduleRound();
   }
 
@@ -109,7 +112,8 @@ final class ControllerLeader {
   private CompletableFuture<byte[]> dispatchRequest(ControllerRequest.Type type, ByteReader body) {
     return switch (type) {
       case HEARTBEAT ->
-          completedFuture(handleHeartbeat(NodeReport.read(body), body.readInt()).encode());
+          completedFuture(
+              handleHeartbeat(NodeReport.read(body), HintRequest.CODEC.read(body)).encode());
       case SYNCHRONIZE -> group.confirmLeadership().thenApply(_ -> EMPTY_BODY);
       case CREATE_TEAMS -> createTeams(body.readStrings());
       case REGISTER_NODE -> registerNode(NodeDescriptor.read(body));
@@ -145,11 +149,10 @@ final class ControllerLeader {
     };
   }
 
-  private HeartbeatResponse handleHeartbeat(NodeReport report, int leaderTableChecksum) {
+  private HeartbeatResponse handleHeartbeat(NodeReport report, HintRequest request) {
     detector.recordHeartbeat(report, loop.getMonotonicMillis());
-    LeaderTable table = balancer.getLeaderTable();
     return new HeartbeatResponse(
-        table.checksum() == leaderTableChecksum ? null : table,
+        hints.exchangeHints(report.descriptor().id(), request),
         balancer.takeTransfers(report.descriptor().id()),
         balancer.getPenalty(report));
   }

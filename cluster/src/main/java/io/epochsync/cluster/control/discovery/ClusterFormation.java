@@ -34,6 +34,11 @@ public final class ClusterFormation {
   /** Bounds the rate of requests at the seed that every node asks. */
   private static final long RETRY_MILLIS_PER_SEED = 10;
 
+  /** The delay grows to this fraction of the time that the node has waited. */
+  private static final int BACKOFF_DIVISOR = 8;
+
+  private static final long MAX_BACKOFF_MILLIS = 5_000;
+
   /** The answer of the seed at {@code address}, or null with the reason in {@code failure}. */
   private record Probe(String address, @Nullable Announcement answer, String failure) {}
 
@@ -43,6 +48,7 @@ public final class ClusterFormation {
   private final StateCache cache;
   private final Consumer<String> waitListener;
   private final CompletableFuture<Void> completion = new CompletableFuture<>();
+  private final long startMillis;
   private boolean mayCreateCluster;
   private String preferredSeed;
   private int lowestSeedId = Integer.MAX_VALUE;
@@ -60,6 +66,7 @@ public final class ClusterFormation {
     this.cache = cache;
     this.waitListener = waitListener;
     preferredSeed = config.seeds().getFirst();
+    startMillis = loop.getMonotonicMillis();
   }
 
   /** Completes when the cache durably holds a cluster with this node. Cancel it to stop. */
@@ -204,9 +211,10 @@ public final class ClusterFormation {
 
   private void scheduleRound(String waitReason) {
     waitListener.accept(waitReason);
-    loop.schedule(
-        Math.max(MIN_RETRY_MILLIS, RETRY_MILLIS_PER_SEED * config.seeds().size()),
-        this::startRound);
+    long minDelayMillis = Math.max(MIN_RETRY_MILLIS, RETRY_MILLIS_PER_SEED * config.seeds().size());
+    long backoffMillis =
+        Math.min(MAX_BACKOFF_MILLIS, (loop.getMonotonicMillis() - startMillis) / BACKOFF_DIVISOR);
+    loop.schedule(Math.max(minDelayMillis, discovery.addJitter(backoffMillis)), this::startRound);
   }
 
   private static List<Announcement> getResponses(List<Probe> probes) {

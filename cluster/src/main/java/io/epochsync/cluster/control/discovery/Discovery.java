@@ -31,6 +31,12 @@ public final class Discovery {
   private static final Logger LOGGER = LoggerFactory.getLogger(Discovery.class);
   private static final long TIMEOUT_MILLIS = 6_000;
 
+  /** Each request costs a TLS handshake, and every node asks the same few seeds. */
+  private static final long REFRESH_MILLIS_PER_NODE = 10;
+
+  /** A node without replicas is ready only if another has answered in the last 15 s. */
+  private static final long MAX_REFRESH_MILLIS = 5_000;
+
   private final ClusterNodeConfig config;
   private final EventLoop loop;
   private final Network network;
@@ -42,6 +48,7 @@ public final class Discovery {
   private final Set<Integer> probedNodes = new HashSet<>();
   private @Nullable ControllerClient controller;
   private int seedIndex;
+  private long nextRefreshMillis = Long.MIN_VALUE;
 
   public Discovery(ClusterNodeConfig config, EventLoop loop, Network network, StateCache cache) {
     this.config = config;
@@ -68,15 +75,29 @@ public final class Discovery {
 
   /**
    * Exchanges addresses and state with the next seed and with one random member, and runs {@code
-   * contactListener} for each other node that responds.
+   * contactListener} for each other node that responds. In a large cluster, it skips the calls that
+   * follow within some seconds.
    */
   public void refreshFromPeers(Runnable contactListener) {
+    if (loop.getMonotonicMillis() < nextRefreshMillis) {
+      return;
+    }
     List<NodeRecord> nodes = List.copyOf(state.getNodes());
+    nextRefreshMillis =
+        loop.getMonotonicMillis()
+            + addJitter(Math.min(MAX_REFRESH_MILLIS, REFRESH_MILLIS_PER_NODE * nodes.size()));
     refreshFromPeer(getNextSeed(), contactListener);
     NodeRecord node = nodes.get(loop.getRandom().nextInt(nodes.size()));
     if (node.mode() != ClusterStatus.NodeMode.REMOVED) {
       refreshFromPeer(node.descriptor().peerAddress(), contactListener);
     }
+  }
+
+  /**
+   * Returns 75 to 100% of {@code delayMillis}, so that nodes which started together drift apart.
+   */
+  long addJitter(long delayMillis) {
+    return delayMillis - loop.getRandom().nextLong(delayMillis / 4 + 1);
   }
 
   RestoreNames getRestoreNames() {

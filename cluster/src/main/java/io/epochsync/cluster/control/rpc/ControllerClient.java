@@ -62,12 +62,11 @@ public final class ControllerClient {
   }
 
   /** Sends {@code report} once, because a repeated report would be out of date. */
-  public CompletableFuture<HeartbeatResponse> sendHeartbeat(
-      NodeReport report, int leaderTableChecksum) {
+  public CompletableFuture<HeartbeatResponse> sendHeartbeat(NodeReport report, HintRequest hints) {
     ByteWriter body = new ByteWriter();
     report.write(body);
-    return startCall(ControllerRequest.Type.HEARTBEAT, body.writeInt(leaderTableChecksum), 0)
-        .thenApply(HeartbeatResponse::read);
+    HintRequest.CODEC.write(hints, body);
+    return startCall(ControllerRequest.Type.HEARTBEAT, body, 0).thenApply(HeartbeatResponse::read);
   }
 
   public CompletableFuture<Void> synchronizeCache() {

@@ -5,19 +5,17 @@ import io.epochsync.cluster.control.state.LeaderPenalty;
 import io.epochsync.protocol.ByteReader;
 import io.epochsync.protocol.ByteWriter;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What the controller tells a node, apart from changes of the replicated state.
  *
- * @param leaderTable null if the node's table is current
  * @param transfers the leaders that the node should hand over
  */
 public record HeartbeatResponse(
-    @Nullable LeaderTable leaderTable, List<LeaderTransfer> transfers, LeaderPenalty penalty) {
+    HintUpdate hints, List<LeaderTransfer> transfers, LeaderPenalty penalty) {
   public static HeartbeatResponse read(ByteReader reader) {
     return new HeartbeatResponse(
-        reader.readBoolean() ? LeaderTable.fromEncoding(reader.readBytes()) : null,
+        HintUpdate.CODEC.read(reader),
         reader.readList(
             input ->
                 new LeaderTransfer(
@@ -26,10 +24,8 @@ public record HeartbeatResponse(
   }
 
   public byte[] encode() {
-    ByteWriter writer = new ByteWriter().writeBoolean(leaderTable != null);
-    if (leaderTable != null) {
-      writer.writeBytes(leaderTable.encoding());
-    }
+    ByteWriter writer = new ByteWriter();
+    HintUpdate.CODEC.write(hints, writer);
     writer.writeList(
         transfers,
         (transfer, output) ->

@@ -1,14 +1,10 @@
 package io.epochsync.cluster.data.admission;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
-import io.epochsync.cluster.runtime.RpcTypes;
 import io.epochsync.cluster.spi.ClusterView;
+import io.epochsync.cluster.spi.NodeCapacity;
 import io.epochsync.consensus.ConsensusConfig;
-import io.epochsync.consensus.PeerRpc;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
-import io.epochsync.core.model.RecordCodec;
 import io.epochsync.core.model.TeamRef;
 import io.epochsync.core.partition.FanOut;
 import io.epochsync.protocol.ApiException;
@@ -28,18 +24,16 @@ import org.jspecify.annotations.Nullable;
  * times its size, and are delivered also during a shortage, so {@link ShortageGuard} would react
  * too late.
  *
- * <p>Each node announces its space to all others, and each may reserve an equal share of what
- * exceeds the reserve. Copies are refused only if a partition has no majority without the nodes
- * that lack the space. Owned by the event loop.
+ * <p>Each node knows the space of the others from its {@link CapacityCache}, and may reserve an
+ * equal share of what exceeds the reserve. Copies are refused only if a partition has no majority
+ * without the nodes that lack the space. Owned by the event loop.
  */
 public final class FanOutAdmission {
-  private static final long INTERVAL_MILLIS = ShortageGuard.INTERVAL_MILLIS;
+  /** A reservation outlasts its copies until the reported space includes them. */
+  private static final long RELEASE_DELAY_MILLIS = 5 * ShortageGuard.INTERVAL_MILLIS;
 
-  /** A node that has announced nothing for this long counts as down. */
-  private static final long MAX_SILENCE_MILLIS = 4 * INTERVAL_MILLIS;
-
-  /** A reservation outlasts its copies until the announcements include them. */
-  private static final long RELEASE_DELAY_MILLIS = 4 * INTERVAL_MILLIS;
+  /** What may be reserved on a node whose space can be outdated, until it has been polled. */
+  private static final long MAX_UNVERIFIED_BYTES = 1 << 20;
 
   /** After a failure, another leader can still deliver the copies. */
   private static final long RELEASE_DELAY_AFTER_FAILURE_MILLIS = 30_000;
@@ -59,25 +53,15 @@ public final class FanOutAdmission {
   private static final long HANDOFF_RESERVE_BYTES =
       ConsensusConfig.DEFAULT.minFreeDiskBytes() + (192 << 20);
 
-  private static final RecordCodec<Capacity> CODEC = RecordCodec.of(Capacity.class);
-
   private final EventLoop loop;
-  private final PeerRpc rpc;
   private final ClusterView view;
   private final DiskPool disk;
-  private final ReleaseLimits releaseLimits;
+  private final CapacityCache capacities;
 
   /** Returns the error for any copy in a partition, or null. */
   private final IntFunction<@Nullable ApiException> findPartitionRefusal;
 
-  private final Map<Integer, Announcement> announcementsByNode = new HashMap<>();
-
-  /** What a node announces. Its limit of a release needs no message of its own. */
-  private record Capacity(DiskSpace space, long releaseLimitBytes) {}
-
-  private record Announcement(DiskSpace space, long receivedMillis) {}
-
-  private record Demand(long requiredBytes, long availableBytes) {}
+  private record Demand(long requiredBytes, long availableBytes, boolean isUnverified) {}
 
   /** The space for the copies of one command, or of one step of a handoff. */
   public final class Grant {
@@ -157,27 +141,15 @@ public final class FanOutAdmission {
 
   FanOutAdmission(
       EventLoop loop,
-      PeerRpc rpc,
       ClusterView view,
       DiskPool disk,
-      ReleaseLimits releaseLimits,
+      CapacityCache capacities,
       IntFunction<@Nullable ApiException> findPartitionRefusal) {
     this.loop = loop;
-    this.rpc = rpc;
     this.view = view;
     this.disk = disk;
-    this.releaseLimits = releaseLimits;
+    this.capacities = capacities;
     this.findPartitionRefusal = findPartitionRefusal;
-
-    rpc.registerHandler(
-        RpcTypes.ANNOUNCE_DISK_SPACE,
-        (node, bytes) -> {
-          Capacity capacity = CODEC.decode(bytes);
-          announcementsByNode.put(
-              node, new Announcement(capacity.space, loop.getMonotonicMillis()));
-          releaseLimits.recordLimit(node, capacity.releaseLimitBytes);
-          return completedFuture(new byte[0]);
-        });
   }
 
   /**
@@ -185,7 +157,7 @@ public final class FanOutAdmission {
    * {@link ApiException}. Returns null if there is nothing to reserve.
    */
   public @Nullable Grant reserveSpace(int source, List<FanOut> copies) {
-    if (copies.isEmpty() || announcementsByNode.isEmpty()) {
+    if (copies.isEmpty()) {
       return null;
     }
     Map<Integer, Long> bytesByNode = new HashMap<>();
@@ -262,9 +234,13 @@ public final class FanOutAdmission {
     bytesByNode.forEach(
         (node, bytes) -> {
           long reservedBytes = totalsByNode.merge(node, bytes, Long::sum) - bytes;
-          long availableBytes = getLimit.applyAsLong(getSpace(node)) - reservedBytes;
+          long limitBytes = getLimit.applyAsLong(getSpace(node));
+          boolean isUnverified =
+              capacities.checkStatus(node) == CapacityCache.Status.UNKNOWN
+                  && limitBytes > MAX_UNVERIFIED_BYTES;
+          long availableBytes = (isUnverified ? MAX_UNVERIFIED_BYTES : limitBytes) - reservedBytes;
           if (bytes > availableBytes) {
-            unmetDemands.put(node, new Demand(bytes, availableBytes));
+            unmetDemands.put(node, new Demand(bytes, availableBytes, isUnverified));
           }
         });
 
@@ -277,32 +253,23 @@ public final class FanOutAdmission {
     return grant;
   }
 
-  void announceSpace() {
-    disk.findSpace()
-        .map(space -> CODEC.encode(new Capacity(space, releaseLimits.localLimitBytes)))
-        .ifPresent(this::sendAnnouncement);
-  }
-
-  private void sendAnnouncement(byte[] request) {
-    for (int node : view.getNodes()) {
-      var _ = rpc.callAllShards(node, RpcTypes.ANNOUNCE_DISK_SPACE, request, INTERVAL_MILLIS);
-    }
-  }
-
   private void addBytes(Map<Integer, Long> bytesByNode, int partition, long byteCount) {
     view.getReplicaNodes(partition).forEach(node -> bytesByNode.merge(node, byteCount, Long::sum));
   }
 
-  /** A node that has never announced its space has no limit. */
+  /** A node that has never reported its space has no limit. */
   private DiskSpace getSpace(int node) {
-    Announcement announcement = announcementsByNode.get(node);
-    return announcement == null ? new DiskSpace(Long.MAX_VALUE, 0) : announcement.space;
+    NodeCapacity capacity = capacities.findCapacity(node);
+    return capacity == null
+        ? DiskSpace.UNLIMITED
+        : new DiskSpace(capacity.freeBytes(), capacity.reserveBytes());
   }
 
-  private boolean isSilent(int node) {
-    Announcement announcement = announcementsByNode.get(node);
-    return announcement == null
-        || loop.getMonotonicMillis() - announcement.receivedMillis > MAX_SILENCE_MILLIS;
+  private long countWorkingNodes(List<Integer> voters, List<Integer> shortNodes) {
+    return voters.stream()
+        .filter(node -> !shortNodes.contains(node))
+        .filter(node -> capacities.checkStatus(node) == CapacityCache.Status.RUNNING)
+        .count();
   }
 
   private @Nullable ApiException findRefusal(Map<Integer, Demand> unmetDemands) {
@@ -311,15 +278,14 @@ public final class FanOutAdmission {
         partition++) {
       List<Integer> voters = view.getVoterNodes(partition);
       List<Integer> shortNodes = voters.stream().filter(unmetDemands::containsKey).toList();
-      long workingCount =
-          voters.stream().filter(node -> !shortNodes.contains(node) && !isSilent(node)).count();
-      if (!shortNodes.isEmpty() && 2 * workingCount <= voters.size()) {
+      if (!shortNodes.isEmpty() && 2 * countWorkingNodes(voters, shortNodes) <= voters.size()) {
         Demand demand = Objects.requireNonNull(unmetDemands.get(shortNodes.getFirst()));
         return new ApiException(
             ErrorCode.OVERLOADED,
-            "node %d lacks disk: the copies for the patient's teams need %d bytes, and %d are available"
+            "node %d %s: the copies for the patient's teams need %d bytes, and %d are available"
                 .formatted(
                     shortNodes.getFirst(),
+                    demand.isUnverified ? "has not reported its disk space yet" : "lacks disk",
                     demand.requiredBytes,
                     Math.max(0, demand.availableBytes)));
       }

@@ -2,7 +2,7 @@ package io.epochsync.cluster.data.admission;
 
 import io.epochsync.cluster.runtime.MemoryPool;
 import io.epochsync.cluster.spi.ClusterView;
-import java.util.HashMap;
+import io.epochsync.cluster.spi.NodeCapacity;
 import java.util.Map;
 
 /**
@@ -10,31 +10,35 @@ import java.util.Map;
  * one step, so a leader accepts none that exceeds the limit of a replica. Owned by the event loop.
  */
 public final class ReleaseLimits {
-  /** The limit of a node that has announced none since this process started. */
+  /** The limit of a node that has reported none since this process started. */
   private static final long SMALLEST_HEAP_LIMIT_BYTES =
       DataPlaneConfig.computeMaxReviewBytes(
           new MemoryPool((long) MemoryPool.MIN_HEAP_MEGABYTES << 20, Map.of()));
 
-  final long localLimitBytes;
-
   private final ClusterView view;
-  private final Map<Integer, Long> limitsByNode = new HashMap<>();
+  private final CapacityCache capacities;
 
-  ReleaseLimits(ClusterView view, long localLimitBytes) {
+  ReleaseLimits(ClusterView view, CapacityCache capacities) {
     this.view = view;
-    this.localLimitBytes = localLimitBytes;
+    this.capacities = capacities;
   }
 
   /** Returns the lowest limit among the other nodes that have a replica of {@code partition}. */
   public long getFollowerLimitBytes(int partition) {
     return view.getReplicaNodes(partition).stream()
         .filter(node -> node != view.getLocalNode())
-        .mapToLong(node -> limitsByNode.getOrDefault(node, SMALLEST_HEAP_LIMIT_BYTES))
+        .mapToLong(this::getLimitBytes)
         .min()
         .orElse(Long.MAX_VALUE);
   }
 
-  void recordLimit(int node, long limitBytes) {
-    limitsByNode.put(node, limitBytes);
+  /** Keeps the limits of the replicas of {@code partition} current without the controller. */
+  void watchReplicas(int partition) {
+    view.getReplicaNodes(partition).forEach(capacities::checkStatus);
+  }
+
+  private long getLimitBytes(int node) {
+    NodeCapacity capacity = capacities.findCapacity(node);
+    return capacity == null ? SMALLEST_HEAP_LIMIT_BYTES : capacity.releaseLimitBytes();
   }
 }

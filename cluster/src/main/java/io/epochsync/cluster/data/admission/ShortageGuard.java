@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.epochsync.cluster.runtime.RpcTypes;
 import io.epochsync.cluster.spi.ClusterView;
+import io.epochsync.cluster.spi.NodeCapacity;
 import io.epochsync.consensus.PeerRpc;
 import io.epochsync.consensus.RaftHost;
 import io.epochsync.consensus.ReplicaStatus;
@@ -59,6 +60,7 @@ public final class ShortageGuard {
   public final FanOutAdmission fanOuts;
   public final ReleaseLimits releaseLimits;
 
+  private final CapacityCache capacities;
   private final Shard shard;
   private final EventLoop loop;
   private final RaftHost host;
@@ -121,10 +123,9 @@ public final class ShortageGuard {
     this.view = view;
     this.config = config;
     this.leaderStatuses = leaderStatuses;
-    releaseLimits = new ReleaseLimits(view, config.getMaxReviewBytes());
-    fanOuts =
-        new FanOutAdmission(
-            loop, rpc, view, config.disk(), releaseLimits, this::findBacklogRefusal);
+    capacities = new CapacityCache(loop, rpc, view, this::measureCapacity);
+    releaseLimits = new ReleaseLimits(view, capacities);
+    fanOuts = new FanOutAdmission(loop, view, config.disk(), capacities, this::findBacklogRefusal);
     rpc.registerHandler(
         RpcTypes.ANNOUNCE_SHORTAGE,
         (node, bytes) -> {
@@ -132,6 +133,16 @@ public final class ShortageGuard {
           return completedFuture(
               RESPONSE_CODEC.encode(new Response(requiresNode(node), sumWithheldBytes(node))));
         });
+  }
+
+  public NodeCapacity measureCapacity() {
+    DiskSpace space = config.disk().findSpace().orElse(DiskSpace.UNLIMITED);
+    return new NodeCapacity(space.freeBytes(), space.reserveBytes(), config.getMaxReviewBytes());
+  }
+
+  /** See {@link io.epochsync.cluster.spi.DataPlane#updateCapacities}. */
+  public void updateCapacities(List<NodeCapacity.Report> changes) {
+    capacities.applyReports(changes);
   }
 
   /** Returns the error for new data in {@code partition}, or null if it is accepted. */
@@ -196,9 +207,8 @@ public final class ShortageGuard {
             announceShortage(shortage);
           }
           hasAnnouncedShortage = shortage != null;
-          if (shard.isMain()) {
-            fanOuts.announceSpace();
-          }
+          capacities.pollNodes();
+          leaderStatuses.get().map(ReplicaStatus::group).forEach(releaseLimits::watchReplicas);
           schedule();
         });
   }

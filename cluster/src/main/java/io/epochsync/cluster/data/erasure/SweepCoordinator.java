@@ -8,6 +8,7 @@ import io.epochsync.cluster.data.replica.LeaderTask;
 import io.epochsync.cluster.data.replica.PartitionCall;
 import io.epochsync.cluster.data.replica.PartitionLeader;
 import io.epochsync.cluster.data.routing.PartitionRouter;
+import io.epochsync.cluster.runtime.RequestBatcher;
 import io.epochsync.cluster.runtime.RpcTypes;
 import io.epochsync.cluster.spi.ClusterView;
 import io.epochsync.consensus.PeerRpc;
@@ -75,8 +76,11 @@ public final class SweepCoordinator implements LeaderTask {
   private static final long BACKLOG_INTERVAL_MILLIS = 60_000;
   private static final long FIRST_STEP_DELAY_MILLIS = 2_000;
 
-  /** Status calls within this time share one check of the disks, and wait no longer for a node. */
+  /** A status call's check of the disks waits no longer for a node. */
   private static final long STATUS_CHECK_MILLIS = 500;
+
+  /** Limits these checks to about 1,000 requests per second. */
+  private static final long STATUS_INTERVAL_MILLIS_PER_NODE = 1;
 
   private static final long MIN_POLL_INTERVAL_MILLIS = 200;
   private static final long MAX_POLL_INTERVAL_MILLIS = 3_000;
@@ -93,8 +97,8 @@ public final class SweepCoordinator implements LeaderTask {
   /** The nodes that have failed the {@link OldDiskCheck}, until a sweep has ended. */
   private final Set<Integer> oldDiskNodes = new HashSet<>();
 
-  private CompletableFuture<Void> statusCheck = completedFuture(null);
-  private long nextStatusCheckMillis = Long.MIN_VALUE;
+  /** A status waits for a check that starts after its request, because a disk can be replaced. */
+  private final RequestBatcher statusChecks;
 
   /** By partition, the number of erased purges while no sweep runs. Null until it is known. */
   private @Nullable List<Long> knownErasedCounts;
@@ -140,6 +144,11 @@ public final class SweepCoordinator implements LeaderTask {
     this.router = router;
     this.ledger = ledger;
     this.commands = commands;
+    statusChecks =
+        new RequestBatcher(
+            loop,
+            STATUS_INTERVAL_MILLIS_PER_NODE * view.getNodes().size(),
+            _ -> checkDisksForStatus());
     oldDiskNodes.addAll(ledger.getOldDiskNodes());
     isFullSweepRequested = !oldDiskNodes.isEmpty();
     isSweepRequested = isFullSweepRequested;
@@ -171,7 +180,8 @@ public final class SweepCoordinator implements LeaderTask {
 
   private CompletableFuture<PendingNodes> listPendingNodes(PurgePosition purge) {
     if (purge.isErased) {
-      return checkDisksForStatus()
+      return statusChecks
+          .addRequest()
           .thenCompose(_ -> storeOldDisks())
           .thenApply(_ -> selectNodes(oldDiskNodes::contains));
     }
@@ -188,17 +198,13 @@ public final class SweepCoordinator implements LeaderTask {
 
   /** It leaves the request of a sweep to the next step, because one may be preparing a sweep. */
   private CompletableFuture<Void> checkDisksForStatus() {
-    if (statusCheck.isDone() && loop.getMonotonicMillis() >= nextStatusCheckMillis) {
-      nextStatusCheckMillis = loop.getMonotonicMillis() + STATUS_CHECK_MILLIS;
-      CompletableFuture<?> counts =
-          sweep != null || knownErasedCounts != null
-              ? completedFuture(null)
-              : router
-                  .callAllLeaders(SweepPreparation.READ_BACKLOG, PartitionCall.EMPTY)
-                  .thenAccept(this::recordErasedCounts);
-      statusCheck = counts.thenCompose(_ -> findOldDisks());
-    }
-    return statusCheck;
+    CompletableFuture<?> counts =
+        sweep != null || knownErasedCounts != null
+            ? completedFuture(null)
+            : router
+                .callAllLeaders(SweepPreparation.READ_BACKLOG, PartitionCall.EMPTY)
+                .thenAccept(this::recordErasedCounts);
+    return counts.thenCompose(_ -> findOldDisks());
   }
 
   private CompletableFuture<Void> findOldDisks() {

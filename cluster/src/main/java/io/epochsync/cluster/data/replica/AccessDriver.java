@@ -33,7 +33,11 @@ public final class AccessDriver {
           Command.Submit.class,
           AccessOutcome.class,
           (replica, submit) ->
-              replica.getLeadership().access.runOperation(submit, submit, CommandDeadline.NONE));
+              replica
+                  .getLeadership()
+                  .access
+                  .runOperation(submit, submit, CommandDeadline.NONE)
+                  .outcome);
 
   public static final PartitionCall<CallRequest, AccessResult> RUN_CALL =
       PartitionCall.create(
@@ -45,7 +49,7 @@ public final class AccessDriver {
             AccessOperation operation = request.command.submit().request().operation();
             return leader
                 .access
-                .runCall(request)
+                .runCall(request, () -> replica.view.renewCloneMarkers(replica.partition))
                 .thenCompose(
                     result ->
                         confirmRemoval(replica, leader, operation, result).thenApply(_ -> result));
@@ -68,7 +72,11 @@ public final class AccessDriver {
   /** An administrator's operation, which must not enter the log after {@code deadline}. */
   public record CallRequest(Command.SubmitCall command, CommandDeadline deadline) {}
 
-  private record Waiter(CompletableFuture<AccessOutcome> outcome, EventLoop.Timer timeout) {}
+  /** {@code start} completes once the operation is known to have changed the directory. */
+  private record Waiter(
+      CompletableFuture<Void> start,
+      CompletableFuture<AccessOutcome> outcome,
+      EventLoop.Timer timeout) {}
 
   AccessDriver(
       EventLoop loop,
@@ -115,9 +123,21 @@ public final class AccessDriver {
         .forEach(completion -> completion.completeExceptionally(failure));
   }
 
-  private CompletableFuture<AccessResult> runCall(CallRequest request) {
+  /**
+   * A copy of the directory from after an operation's start finishes it, and a removal's fences
+   * renew the markers of its teams. So only earlier copies must be detected, by {@code
+   * markerRenewer}.
+   */
+  private CompletableFuture<AccessResult> runCall(
+      CallRequest request, Supplier<CompletableFuture<Void>> markerRenewer) {
     Command.Submit submit = request.command.submit();
-    return runOperation(submit, request.command, request.deadline)
+    Waiter waiter = runOperation(submit, request.command, request.deadline);
+    CompletableFuture<Void> renewal =
+        canRemoveAccess(submit.request().operation())
+            ? waiter.start.thenCompose(_ -> markerRenewer.get())
+            : CompletableFuture.allOf();
+    return waiter
+        .outcome
         .thenApply(
             _ -> {
               AccessResult result = directory.findResult(submit.target(), submit.request().id());
@@ -129,13 +149,11 @@ public final class AccessDriver {
               }
               return result;
             })
-        .thenCompose(result -> addMissingRecords(submit.request().operation(), result));
+        .thenCompose(result -> addMissingRecords(submit.request().operation(), result))
+        .thenCompose(result -> renewal.thenApply(_ -> result));
   }
 
-  /**
-   * A revoke or purge is acknowledged only if no lost entry can have made it ineffective, and if
-   * the nodes would detect a restore in place that undoes it.
-   */
+  /** A revoke or purge is acknowledged only if no lost entry can have made it ineffective. */
   private static CompletableFuture<?> confirmRemoval(
       PartitionReplica replica,
       PartitionLeader leader,
@@ -154,8 +172,7 @@ public final class AccessDriver {
               IntStream.range(0, replica.view.getPartitionCount()).boxed().toList();
           default -> List.of();
         };
-    return Futures.callAll(peers, leader.sequences::awaitComparison)
-        .thenCompose(_ -> replica.view.renewCloneMarkers());
+    return Futures.callAll(peers, leader.sequences::awaitComparison);
   }
 
   private static boolean canRemoveAccess(AccessOperation operation) {
@@ -187,14 +204,14 @@ public final class AccessDriver {
   }
 
   /** Commits {@code command}, which is or contains {@code submit}, and awaits the operation. */
-  private CompletableFuture<AccessOutcome> runOperation(
-      Command.Submit submit, Command command, CommandDeadline deadline) {
+  private Waiter runOperation(Command.Submit submit, Command command, CommandDeadline deadline) {
     long requestId = submit.request().id();
     Waiter waiter = waiters.get(requestId);
     if (waiter == null) {
       String target = submit.target().id();
       waiter =
           new Waiter(
+              new CompletableFuture<>(),
               new CompletableFuture<>(),
               loop.schedule(
                   config.requestTimeoutMillis(),
@@ -205,9 +222,21 @@ public final class AccessDriver {
                               "the access change of " + target + " has not finished yet"))));
       waiters.put(requestId, waiter);
       CompletableFuture<AccessOutcome> outcome = waiter.outcome;
+      CompletableFuture<Void> start = waiter.start;
+      outcome.thenRun(() -> start.complete(null));
+      Supplier<CompletableFuture<?>> commit =
+          () ->
+              commands
+                  .commit(command, deadline)
+                  .thenRun(
+                      () -> {
+                        if (!outcome.isDone() && directory.isRunning(submit.target(), requestId)) {
+                          start.complete(null);
+                        }
+                      });
       Futures.onComplete(
           loop,
-          submitOperation(submit, () -> commands.commit(command, deadline), outcome),
+          submitOperation(submit, commit, outcome),
           _ -> {},
           failure -> {
             // Otherwise requestId can belong to the waiter of a later attempt.
@@ -216,7 +245,7 @@ public final class AccessDriver {
             }
           });
     }
-    return waiter.outcome;
+    return waiter;
   }
 
   /** A purge is not submitted if its {@code outcome} has failed while it waited for admission. */

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.epochsync.cluster.data.admission.DataPlaneConfig;
 import io.epochsync.cluster.runtime.RpcTypes;
+import io.epochsync.cluster.spi.ClusterView;
 import io.epochsync.consensus.PeerRpc;
 import io.epochsync.consensus.RaftGroup;
 import io.epochsync.consensus.UnavailableException;
@@ -46,6 +47,7 @@ public final class LeaseGrantor {
   private static final long RETRY_DELAY_MILLIS = 100;
 
   private final PeerRpc rpc;
+  private final ClusterView view;
   private final PartitionTable<PartitionReplica> replicas;
   private final EventLoop loop;
   private final int partition;
@@ -59,6 +61,11 @@ public final class LeaseGrantor {
 
   private List<Integer> committedMembers;
   private long committedConfigurationMillis;
+
+  /** The latest renewal of the voters' markers, which covers the log up to {@code renewedIndex}. */
+  private CompletableFuture<Void> markerRenewal = CompletableFuture.allOf();
+
+  private long renewedIndex = -1;
   private boolean isClosed;
 
   record Request(int node) {}
@@ -78,6 +85,7 @@ public final class LeaseGrantor {
       PartitionTable<PartitionReplica> replicas,
       PartitionReplica replica) {
     this.rpc = rpc;
+    view = replica.view;
     this.replicas = replicas;
     this.loop = loop;
     partition = replica.partition;
@@ -128,15 +136,25 @@ public final class LeaseGrantor {
   }
 
   /**
-   * Completes when no replica can still send what an applied entry has removed. A removal is
-   * reported only after a leader has applied it, so the confirmation shows that this leader has
-   * applied all reported ones. Its heartbeat also brings the commit index to the holders.
+   * Completes when no replica can still send what an applied entry has removed, also after a
+   * restore in place. A removal is reported only after a leader has applied it, so the confirmation
+   * shows that this leader has applied all reported ones. Its heartbeat also brings the commit
+   * index to the holders.
    */
   public CompletableFuture<PartitionCall.Empty> awaitFence() {
     return CompletableFuture.allOf(
             group.confirmLeadership(),
-            completedFuture(PartitionCall.EMPTY).thenCompose(_ -> clearGates()))
+            completedFuture(PartitionCall.EMPTY)
+                .thenCompose(_ -> CompletableFuture.allOf(clearGates(), renewMarkers())))
         .thenCompose(_ -> completeAt(formerMemberExpiry));
+  }
+
+  private CompletableFuture<Void> renewMarkers() {
+    if (renewedIndex < getAppliedIndex()) {
+      renewedIndex = getAppliedIndex();
+      markerRenewal = view.renewCloneMarkers(partition);
+    }
+    return markerRenewal;
   }
 
   private CompletableFuture<?> clearGates() {

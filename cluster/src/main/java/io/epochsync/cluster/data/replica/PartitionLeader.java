@@ -191,10 +191,7 @@ public final class PartitionLeader {
 
   private CompletableFuture<CommandResult> execute(Command command, CommandDeadline deadline) {
     if (command instanceof Command.Deliver deliver && !sequences.isChecked(deliver.source())) {
-      sequences.prioritizePeer(deliver.source());
-      return CompletableFuture.failedFuture(
-          new UnavailableException(
-              "the leader has not compared its sequences with partition " + deliver.source()));
+      return sequences.awaitCheck(deliver.source()).thenCompose(_ -> execute(command, deadline));
     }
     return awaitMirrors(commands.commit(command, deadline), null);
   }

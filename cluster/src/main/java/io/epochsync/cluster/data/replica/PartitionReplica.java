@@ -280,9 +280,7 @@ public final class PartitionReplica implements DataPlane.Replica, PartitionListe
   /** Returns the command with which a leader that follows a restart begins its term. */
   Optional<Command> createPeerCheck() {
     boolean hasLostMajority = group != null && group.hasLostMajority();
-    return group == null
-            || hasLostMajority
-            || loop.getMonotonicMillis() < SequenceCheck.getWaitEndMillis(group)
+    return group == null || hasLostMajority || group.isRecovering()
         ? Optional.of(new Command.StartPeerCheck(hasLostMajority))
         : Optional.empty();
   }

@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.epochsync.cluster.control.state.HistoryLoss;
 import io.epochsync.cluster.runtime.RpcTypes;
 import io.epochsync.cluster.spi.ClusterView;
-import io.epochsync.consensus.RaftGroup;
 import io.epochsync.consensus.UnavailableException;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Failures;
@@ -20,12 +19,14 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Compares a new leader's message sequences with those of every other partition, and closes the
- * cluster if they prove that this partition has lost committed entries. Owned by the event loop,
- * for one term.
+ * Compares a new leader's message sequences with those of other partitions, and closes the cluster
+ * if they prove that this partition has lost committed entries. After a restart it compares with
+ * all of them, and otherwise with each one before their first message. Owned by the event loop, for
+ * one term.
  *
  * <p>A peer can have applied only messages that this partition had committed, and can have trimmed
  * only messages that this partition had applied. A peer gets no message of this term before its
@@ -48,7 +49,9 @@ public final class SequenceCheck {
    */
   private static final long MAX_WAIT_MILLIS = 3_000;
 
-  private static final int MAX_CALLS_IN_FLIGHT = 16;
+  /** The calls to one node start together while half of this is free, so they share a frame. */
+  private static final int MAX_CALLS_IN_FLIGHT = 32;
+
   private static final long RETRY_DELAY_MILLIS = 200;
 
   private final EventLoop loop;
@@ -58,6 +61,13 @@ public final class SequenceCheck {
   private final OutboxShipper shipper;
   private final long waitEndMillis;
   private final BitSet uncheckedPeers = new BitSet();
+
+  /** The unchecked peers that no leader has compared since the last restart. */
+  private final BitSet restartPeers = new BitSet();
+
+  /** The unchecked peers that are called until they answer. */
+  private final BitSet requiredPeers = new BitSet();
+
   private final BitSet callingPeers = new BitSet();
   private final BitSet inconsistentPeers = new BitSet();
 
@@ -93,10 +103,14 @@ public final class SequenceCheck {
     this.router = router;
     this.replica = replica;
     this.shipper = shipper;
-    waitEndMillis = getWaitEndMillis(replica.getGroup());
+    waitEndMillis = replica.getGroup().getRecoveryMillis() + MAX_WAIT_MILLIS;
     lastCalledPeer = replica.partition;
     uncheckedPeers.set(0, view.getPartitionCount());
     uncheckedPeers.clear(replica.partition);
+    uncheckedPeers.stream()
+        .filter(peer -> findRecordedSequence(peer) != null)
+        .forEach(restartPeers::set);
+    requiredPeers.or(restartPeers);
     for (Outbox outbox : replica.getState().getOutboxes()) {
       startSequences.put(outbox.getDestination(), outbox.getLastSequence());
     }
@@ -112,13 +126,9 @@ public final class SequenceCheck {
         });
   }
 
-  static long getWaitEndMillis(RaftGroup group) {
-    return group.getRecoveryMillis() + MAX_WAIT_MILLIS;
-  }
-
   /** Returns whether the leader must not serve requests yet. */
   boolean isBlocking() {
-    return !uncheckedPeers.isEmpty()
+    return !restartPeers.isEmpty()
         && (loop.getMonotonicMillis() < waitEndMillis
             || replica.getState().getUncheckedPeers().hasLostMajority());
   }
@@ -134,7 +144,12 @@ public final class SequenceCheck {
     if (inconsistentPeers.get(peer)) {
       return Failures.createUnavailable(describeInconsistency(peer));
     }
-    if (isChecked(peer) || findRecordedSequence(peer) == null) {
+    return restartPeers.get(peer) ? awaitCheck(peer) : CompletableFuture.allOf();
+  }
+
+  /** Completes when {@code peer} has been compared in this term. Fails if it does not answer. */
+  CompletableFuture<Void> awaitCheck(int peer) {
+    if (isChecked(peer)) {
       return CompletableFuture.allOf();
     }
     CompletableFuture<Void> comparison =
@@ -156,22 +171,36 @@ public final class SequenceCheck {
 
   /** Calls {@code peer} at once, beyond the limit, because a message waits for it. */
   void prioritizePeer(int peer) {
-    if (uncheckedPeers.get(peer) && !callingPeers.get(peer)) {
-      callPeer(peer);
+    if (uncheckedPeers.get(peer)) {
+      requiredPeers.set(peer);
+      if (!callingPeers.get(peer)) {
+        callPeer(peer);
+      }
     }
   }
 
   private void callPeers() {
-    while (!isClosed && callingPeers.cardinality() < MAX_CALLS_IN_FLIGHT) {
-      BitSet candidates = (BitSet) uncheckedPeers.clone();
+    while (!isClosed && callingPeers.cardinality() <= MAX_CALLS_IN_FLIGHT / 2) {
+      BitSet candidates = (BitSet) requiredPeers.clone();
       candidates.andNot(callingPeers);
       if (candidates.isEmpty()) {
         return;
       }
       int next = candidates.nextSetBit(lastCalledPeer + 1);
       lastCalledPeer = next < 0 ? candidates.nextSetBit(0) : next;
-      callPeer(lastCalledPeer);
+      int node = guessLeader(lastCalledPeer);
+      IntStream.concat(IntStream.of(lastCalledPeer), candidates.stream())
+          .filter(peer -> guessLeader(peer) == node)
+          .distinct()
+          .limit(MAX_CALLS_IN_FLIGHT - callingPeers.cardinality())
+          .boxed()
+          .toList()
+          .forEach(this::prioritizePeer);
     }
+  }
+
+  private int guessLeader(int peer) {
+    return view.getReplicaNodes(peer).getFirst();
   }
 
   private void callPeer(int peer) {
@@ -197,9 +226,8 @@ public final class SequenceCheck {
               peer,
               "partition "
                   + replica.partition
-                  + " has restarted, and has not reached partition "
-                  + peer
-                  + " since");
+                  + " has a new leader, which has not reached partition "
+                  + peer);
           loop.schedule(RETRY_DELAY_MILLIS, finishCall);
         });
   }
@@ -268,6 +296,8 @@ public final class SequenceCheck {
 
   private void finishPeer(int peer) {
     uncheckedPeers.clear(peer);
+    restartPeers.clear(peer);
+    requiredPeers.clear(peer);
     startSequences.remove(peer);
     if (inconsistentPeers.get(peer)) {
       failComparison(peer, describeInconsistency(peer));

@@ -1,4 +1,4 @@
-package io.epochsync.cluster.control;
+package io.epochsync.cluster.runtime;
 
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Failures;
@@ -9,29 +9,41 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /**
- * Combines concurrent requests about teams, with one batch in flight. A batch is sent after all of
- * its requests were made, so its answer is current for each of them. Runs on the event loop.
+ * Combines concurrent requests, which can name teams, with one batch in flight. A batch is sent
+ * after all of its requests were made, so its answer is current for each of them. Runs on the event
+ * loop.
  */
-final class RequestBatcher {
+public final class RequestBatcher {
   private static final int MAX_WAITING_REQUESTS = 50_000;
 
   private final EventLoop loop;
+  private final long minIntervalMillis;
   private final Function<List<String>, CompletableFuture<Void>> sender;
   private List<String> waitingTeams = new ArrayList<>();
   private CompletableFuture<Void> nextResult = new CompletableFuture<>();
   private boolean isSending;
+  private long nextBatchMillis = Long.MIN_VALUE;
 
-  RequestBatcher(EventLoop loop, Function<List<String>, CompletableFuture<Void>> sender) {
+  public RequestBatcher(EventLoop loop, Function<List<String>, CompletableFuture<Void>> sender) {
+    this(loop, 0, sender);
+  }
+
+  /** The starts of two batches are at least {@code minIntervalMillis} apart. */
+  public RequestBatcher(
+      EventLoop loop,
+      long minIntervalMillis,
+      Function<List<String>, CompletableFuture<Void>> sender) {
     this.loop = loop;
+    this.minIntervalMillis = minIntervalMillis;
     this.sender = sender;
   }
 
   /** Adds a request that names no team. */
-  CompletableFuture<Void> addRequest() {
+  public CompletableFuture<Void> addRequest() {
     return addTeam("");
   }
 
-  CompletableFuture<Void> addTeam(String team) {
+  public CompletableFuture<Void> addTeam(String team) {
     if (waitingTeams.size() >= MAX_WAITING_REQUESTS) {
       return Failures.createUnavailable(
           MAX_WAITING_REQUESTS + " requests are waiting for the controller");
@@ -46,7 +58,11 @@ final class RequestBatcher {
 
   private void sendBatch() {
     isSending = !waitingTeams.isEmpty();
-    if (isSending) {
+    long nowMillis = loop.getMonotonicMillis();
+    if (isSending && nowMillis < nextBatchMillis) {
+      loop.schedule(nextBatchMillis - nowMillis, this::sendBatch);
+    } else if (isSending) {
+      nextBatchMillis = nowMillis + minIntervalMillis;
       List<String> teams = waitingTeams;
       CompletableFuture<Void> result = nextResult;
       waitingTeams = new ArrayList<>();

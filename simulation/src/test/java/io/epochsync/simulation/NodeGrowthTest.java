@@ -1,0 +1,112 @@
+package io.epochsync.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochsync.cluster.data.admission.DiskSpace;
+import io.epochsync.simulation.cluster.ClusterShape;
+import io.epochsync.simulation.cluster.SimulatedNode;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Counts the frames of clusters with two partitions for each node. {@code -Dgrowth.nodeCount} sets
+ * the size of the larger one.
+ */
+final class NodeGrowthTest {
+  private static final int SMALL_NODE_COUNT = 30;
+  private static final int LARGE_NODE_COUNT = Integer.getInteger("growth.nodeCount", 90);
+  private static final double MAX_GROWTH = 1.2;
+  private static final int REASSIGNMENT_COUNT = 20;
+
+  /** A multiple of every periodic interval. */
+  private static final long WINDOW_MILLIS = 10_000;
+
+  /**
+   * @param restartLinkCount the pairs of nodes that exchange a frame only because one node restarts
+   */
+  private record Costs(
+      double idleFramesPerNode, double framesPerReassignment, int restartLinkCount) {}
+
+  @Test
+  void costsDoNotGrowWithTheCluster() {
+    Costs small = new Measurement(SMALL_NODE_COUNT).measureCosts();
+    Costs large = new Measurement(LARGE_NODE_COUNT).measureCosts();
+
+    String description = small + ", " + large;
+    assertThat(large.idleFramesPerNode)
+        .as(description)
+        .isLessThan(MAX_GROWTH * small.idleFramesPerNode);
+    assertThat(large.framesPerReassignment)
+        .as(description)
+        .isLessThan(MAX_GROWTH * small.framesPerReassignment);
+    assertThat(large.restartLinkCount).as(description).isLessThan(SMALL_NODE_COUNT / 2);
+  }
+
+  private static final class Measurement {
+    private final Scenario scenario;
+    private final List<SimulatedNode> nodes;
+    private final Set<Set<Integer>> links = new HashSet<>();
+    private long frameCount;
+
+    Measurement(int nodeCount) {
+      scenario =
+          new Scenario(
+              new ClusterShape(
+                  nodeCount, 2 * nodeCount, 3, 1 << 20, 1L << 30, Long.MAX_VALUE, 300_000));
+      nodes = scenario.cluster.getNodes();
+      nodes.forEach(node -> node.setDiskSpace(new DiskSpace(100L << 30, 1L << 30)));
+      scenario.cluster.setFrameListener(
+          (source, target) -> {
+            frameCount++;
+            links.add(Set.of(source, target));
+          });
+    }
+
+    Costs measureCosts() {
+      for (int index = 0; index <= REASSIGNMENT_COUNT; index++) {
+        scenario.awaitResult(scenario.administrator.createTeam("t" + index));
+        scenario.importPatient("p" + index, "t" + index);
+      }
+      scenario.scheduler.runFor(WINDOW_MILLIS);
+
+      long idleFrameCount = countFrames(() -> {});
+      Set<Set<Integer>> idleLinks = Set.copyOf(links);
+      long reassignmentFrameCount = countFrames(this::reassignPatients) - idleFrameCount;
+      countFrames(this::restartNode);
+      assertThat(nodes).allMatch(SimulatedNode::isReady);
+      links.removeAll(idleLinks);
+      return new Costs(
+          (double) idleFrameCount / nodes.size(),
+          (double) reassignmentFrameCount / REASSIGNMENT_COUNT,
+          links.size());
+    }
+
+    private void reassignPatients() {
+      for (int index = 0; index < REASSIGNMENT_COUNT; index++) {
+        scenario.awaitResult(
+            scenario.administrator.assignPatient("p" + index, List.of("t" + (index + 1))));
+      }
+    }
+
+    /** Its partitions elect other leaders, which it later gets back. */
+    private void restartNode() {
+      SimulatedNode node =
+          nodes.reversed().stream().filter(SimulatedNode::isLeader).findFirst().orElseThrow();
+      node.killProcess();
+      scenario.scheduler.runFor(1_000);
+      node.startProcess();
+    }
+
+    private long countFrames(Runnable action) {
+      long endMillis = scenario.scheduler.getTimeMillis() + WINDOW_MILLIS;
+      frameCount = 0;
+      links.clear();
+      action.run();
+      assertThat(scenario.scheduler.getTimeMillis()).isLessThan(endMillis);
+      scenario.scheduler.runFor(endMillis - scenario.scheduler.getTimeMillis());
+      return frameCount;
+    }
+  }
+}
