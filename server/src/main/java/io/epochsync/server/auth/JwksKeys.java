@@ -49,6 +49,7 @@ final class JwksKeys implements VerificationKeys {
   private volatile long nextRequestedFetchNanos = System.nanoTime();
 
   private volatile String lastFailure = "";
+  private volatile boolean hasLastFetchFailed;
 
   private record KeySet(List<SignatureKey> keys, long version) {}
 
@@ -75,6 +76,7 @@ final class JwksKeys implements VerificationKeys {
   public boolean verifySignature(SignedJWT token) throws JOSEException {
     // Read before the keys, so that a fetch that completes in between cannot cause a 401.
     boolean wasFetchRequested = isFetchRequested.get();
+    boolean hasFetchFailed = hasLastFetchFailed;
     List<SignatureKey> keys = keySet.keys();
     @Nullable String keyId = token.getHeader().getKeyID();
     boolean isKeyKnown = false;
@@ -94,6 +96,12 @@ final class JwksKeys implements VerificationKeys {
       throw new ApiException(
           ErrorCode.UNAVAILABLE,
           "the token's kid is not known yet; the signing keys are being fetched");
+    }
+    if (hasFetchFailed) {
+      // The provider may have published the key, and a new token would have the same kid.
+      throw new ApiException(
+          ErrorCode.UNAVAILABLE,
+          "the token's kid is not known, and the last fetch of the signing keys has failed");
     }
     throw Authenticator.createRefusal("the token's kid is not a known signing key");
   }
@@ -189,6 +197,7 @@ final class JwksKeys implements VerificationKeys {
       boolean isKeyWithdrawn =
           previous.keys().stream().anyMatch(key -> !sources.contains(key.source()));
       keySet = new KeySet(List.copyOf(keys), previous.version() + (isKeyWithdrawn ? 1 : 0));
+      hasLastFetchFailed = false;
       if (keys.isEmpty()) {
         lastFailure = "the JWKS has no RS256, ES256 or EdDSA key";
         LOGGER.error("JWKS at {} has no RS256, ES256 or EdDSA signing key", url);
@@ -196,6 +205,7 @@ final class JwksKeys implements VerificationKeys {
         LOGGER.info("JWKS at {} has {} signing keys", url, keys.size());
       }
     } catch (IOException | ParseException | RuntimeException error) {
+      hasLastFetchFailed = true;
       lastFailure = "the fetch failed with " + error.getClass().getSimpleName();
       LOGGER.warn(
           "cannot fetch the JWKS at {}, so {} earlier keys stay in use: {}",

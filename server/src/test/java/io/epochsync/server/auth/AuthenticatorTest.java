@@ -1,6 +1,7 @@
 package io.epochsync.server.auth;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSHeader;
@@ -222,10 +223,20 @@ class AuthenticatorTest {
   void keepsItsKeysAfterAFailedFetch() throws Exception {
     try (Authenticator authenticator = createAuthenticator(300, rsaKey)) {
       Files.delete(keyFile);
+      String token = signWithEc();
       Conditions.waitUntil(
           "the fetch has failed",
-          () -> findRefusal(authenticator, signWithEc()) == ErrorCode.UNAUTHENTICATED);
+          () ->
+              catchThrowable(() -> authenticator.authenticate(token))
+                  .getMessage()
+                  .contains("has failed"));
+      assertThat(findRefusal(authenticator, token)).isEqualTo(ErrorCode.UNAVAILABLE);
       assertThat(findRefusal(authenticator, signWithRsa())).isNull();
+
+      publishKeys(rsaKey);
+      Conditions.waitUntil(
+          "a fetch has refuted the kid",
+          () -> findRefusal(authenticator, token) == ErrorCode.UNAUTHENTICATED);
     }
   }
 
