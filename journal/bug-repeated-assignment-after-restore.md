@@ -31,21 +31,21 @@ Take the history "south without a version, north with version 5". Its repeat, an
 and need opposite results. The first proof stopped there, and missed two things: a call has a user, and it can be refused.
 
 **Fixed for different users.** One operator repeats the calls, while a duplicate comes from the system of record. The directory therefore remembers who made the move, and the versioned
-call of anyone else gets 409 (`RepeatedChangesTest.duplicateFromAnotherCallerUndoesNoMoveToAFormerTeam`). A repeat by two users must send that call again without its version.
+call of anyone else gets 409 (`RepeatedChangesTest.duplicateUndoesNoMoveToAFormerTeam`). A repeat by two users must send that call again without its version.
 Format: a nullable member of the row, and a status.
 
-**Open for one user.** Each possible answer then fails a repeat that follows the manual of 0.3.0:
+**For one user,** release 0.4.0 applied both calls. Each possible answer fails a repeat that follows the manual of 0.3.0:
 
 | Rule | What fails |
 | --- | --- |
-| Apply both calls, as now | The duplicate returns the patient to north. |
+| Apply both calls | The duplicate returns the patient to north. |
 | Ignore or refuse the second call | The repeat ends in south, which is this bug again. |
 | Refuse the first call | The repeat of a lost move to south, which no call follows, ends in north. When the first call arrives, that history looks the same. |
 | Refuse either, and refuse the opening until an operator decides | Nothing leaks, but the documented procedure no longer opens the cluster. |
 
 **The attempt.** Refusing the first call with 409 was built, because it undoes no acknowledged call, and was run on a real process:
 
-| History | Expected | Present rule | Refusing the first call |
+| History | Expected | Applying both | Refusing the first call |
 | --- | --- | --- | --- |
 | Both calls are repeated | north | north | north |
 | A new move and a duplicate | south | north | north, after a 409 for the move |
@@ -55,5 +55,12 @@ It was undone. The second history still ends in north, and the third, which need
 complete its move either: any sequence of present calls that overrides the refusal can itself be a repeat that version 5 follows.
 `RepeatedChangesTest.repeatOfALostMoveToAFormerTeamIsApplied` keeps the third history working.
 
-A complete fix needs a new member by which the API, the CLI and the console mark a call as final, and must refuse unmarked ones, which breaks the procedure of 0.3.0. A separate user for the repeats
-gives the same protection today. The case `duplicate_assignment_while_closed` uses one user, and is expected to fail.
+**Fixed for one user, from feature level 5.** That proof missed a third input: a backup's audit trail has the calls that the operator is told to repeat. The restore gives the directory
+each patient's assignments since `repeat since`, if there are several. A move counts as a repeat only if it matches one of them that has a successor, and each matches once. After any other
+move, the versioned call gets 409 and undoes nothing.
+
+Copies of disks have no such time, so there the repeat of both calls gets the 409 too, and the operator sends the second again without its version. That changes the procedure of 0.4.0. It was
+chosen because a refusal tells its caller, and an undone move tells nobody.
+
+Format: a restore item, and a nullable member of the row. Tests: `RepeatedChangesTest.duplicateUndoesNoMoveToAFormerTeam`, and the cases `duplicate_assignment_while_closed` and
+`repeated_assignment_after_restore`.

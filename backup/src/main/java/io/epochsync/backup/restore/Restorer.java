@@ -131,9 +131,12 @@ public final class Restorer {
     if (archivedManifest == null && isClosed(archive.readFirstManifest(backup))) {
       archive.readSegments(backup, this::recordManifest);
     }
-    return isClosed(archivedManifest)
-        ? 0
-        : backup.getArchivedMillis() - BackupCatalog.MAX_CLOCK_SKEW_MILLIS;
+    return isClosed(archivedManifest) ? 0 : getRepeatWindowStartMillis();
+  }
+
+  /** The operator repeats at least the calls from this time on. */
+  private long getRepeatWindowStartMillis() {
+    return backup.getArchivedMillis() - BackupCatalog.MAX_CLOCK_SKEW_MILLIS;
   }
 
   private static boolean isClosed(@Nullable ClusterManifest manifest) {
@@ -229,7 +232,7 @@ public final class Restorer {
 
   private int writePart(SpillFile spill, int part, ClusterManifest cluster, ExecutorService writers)
       throws IOException {
-    RestorePlanner planner = new RestorePlanner(cluster);
+    RestorePlanner planner = new RestorePlanner(cluster, getRepeatWindowStartMillis());
     spill.readPart(part, MAX_RETAINED_BYTES, planner::addRecord);
     RestorePlanner.Plan plan = planner.planItems();
     writePartitions(writers, plan.itemsByPartition().keySet(), plan.itemsByPartition()::get);

@@ -68,6 +68,7 @@ final class AccessRules {
         entry.isCreatedWhileClosed |= patient == null;
         if (!Objects.equals(entry.versionedHistoryId, repeat.historyId())) {
           entry.versionedTeams = null;
+          entry.expectedRepeats = null;
           entry.versionedHistoryId = repeat.historyId();
         }
         yield startAssignment(entry, repeat.original(), isRepeat, request.actor());
@@ -133,6 +134,11 @@ final class AccessRules {
     if (isRepeat || patient.isPurged()) {
       return leaveUnchanged(patient);
     }
+    // Only the backup can tell a repeated move from a new one, which no duplicate may undo.
+    boolean mayBeUndone =
+        followsRestore
+            && (entry.takeExpectedRepeat(assign.teams())
+                || featureLevel.getAsInt() < FeatureLevel.ROLLING_UPGRADES);
     List<TeamRef> teams = patient.assignment().teams();
     List<TeamRef> versionedTeams =
         followsRestore ? Objects.requireNonNullElse(entry.versionedTeams, teams) : teams;
@@ -158,7 +164,7 @@ final class AccessRules {
             && assign.sourceVersion() == null
             && assign.teams().stream().allMatch(patient::hasEverHadTeam);
     entry.versionedTeams = mayBeRepeat ? versionedTeams : null;
-    entry.repeatingActor = mayBeRepeat ? repeatingActor : null;
+    entry.repeatingActor = mayBeRepeat && mayBeUndone ? repeatingActor : null;
     return assignPatient(entry, patient, assign);
   }
 

@@ -306,6 +306,14 @@ public final class Directory {
     entry.markDirty();
   }
 
+  /** Sets {@link DirectoryEntry#expectedRepeats}, before or after {@link #restorePatient}. */
+  public void expectRepeats(String patient, long historyId, List<List<String>> teamLists) {
+    DirectoryEntry entry = getOrCreateEntry(Target.ofPatient(patient));
+    entry.versionedHistoryId = historyId;
+    entry.expectedRepeats = teamLists;
+    entry.markDirty();
+  }
+
   /** As {@link #restorePatient}, for a user. */
   public void restoreUser(UserListing user) {
     DirectoryEntry entry = getOrCreateEntry(Target.ofUser(user.user));

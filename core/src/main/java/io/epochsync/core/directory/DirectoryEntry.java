@@ -45,11 +45,20 @@ final class DirectoryEntry extends PagedValue<DirectoryEntry.Row> {
    */
   @Nullable List<TeamRef> versionedTeams;
 
-  /** The history whose repeated calls have set {@link #versionedTeams}. */
+  /** The history of {@link #versionedTeams} and {@link #expectedRepeats}. */
   @Nullable Long versionedHistoryId;
 
-  /** The actor of the last call that has set {@link #versionedTeams}. */
+  /**
+   * The actor of the last call that has set {@link #versionedTeams}. From feature level 5 on, it is
+   * null unless that call was one of {@link #expectedRepeats}.
+   */
   @Nullable String repeatingActor;
+
+  /**
+   * The sorted teams of the assignments that a restored backup has and that the operator has yet to
+   * repeat, in order, or null.
+   */
+  @Nullable List<List<String>> expectedRepeats;
 
   /** Whether a call created the patient while the cluster was closed after a restore. */
   boolean isCreatedWhileClosed;
@@ -83,7 +92,8 @@ final class DirectoryEntry extends PagedValue<DirectoryEntry.Row> {
       @Nullable Boolean isCreatedWhileClosed,
       @Nullable List<Integer> reviewPartitions,
       @Nullable List<String> absentTeams,
-      @Nullable String repeatingActor) {}
+      @Nullable String repeatingActor,
+      @Nullable List<List<String>> expectedRepeats) {}
 
   DirectoryEntry(Target target) {
     this.target = target;
@@ -101,6 +111,7 @@ final class DirectoryEntry extends PagedValue<DirectoryEntry.Row> {
     legalHold = row.legalHold;
     absentTeams = row.absentTeams;
     repeatingActor = row.repeatingActor;
+    expectedRepeats = row.expectedRepeats;
     versionedTeams = row.versionedTeams;
     versionedHistoryId = row.versionedHistoryId;
     isCreatedWhileClosed = Objects.requireNonNullElse(row.isCreatedWhileClosed, false);
@@ -118,6 +129,22 @@ final class DirectoryEntry extends PagedValue<DirectoryEntry.Row> {
       return Objects.requireNonNullElse(suspendedTeams, user.teams());
     }
     return patient == null ? List.of() : patient.assignment().teams();
+  }
+
+  /**
+   * Removes an assignment to {@code teams} from {@link #expectedRepeats}, with those before it.
+   * Returns whether it was there, and a later one remains.
+   */
+  boolean takeExpectedRepeat(List<TeamRef> teams) {
+    List<List<String>> repeats = Objects.requireNonNullElse(expectedRepeats, List.of());
+    int index = repeats.indexOf(teams.stream().map(TeamRef::name).distinct().sorted().toList());
+    if (index < 0) {
+      return false;
+    }
+    boolean hasLaterRepeat = index + 1 < repeats.size();
+    expectedRepeats =
+        hasLaterRepeat ? List.copyOf(repeats.subList(index + 1, repeats.size())) : null;
+    return hasLaterRepeat;
   }
 
   /** Returns whether a removal or a legal hold waits behind the running request of a patient. */
@@ -177,7 +204,8 @@ final class DirectoryEntry extends PagedValue<DirectoryEntry.Row> {
         isCreatedWhileClosed ? Boolean.TRUE : null,
         reviewPartitions.isEmpty() ? null : reviewPartitions,
         absentTeams,
-        repeatingActor);
+        repeatingActor,
+        expectedRepeats);
   }
 
   @Override
@@ -187,6 +215,7 @@ final class DirectoryEntry extends PagedValue<DirectoryEntry.Row> {
             + user.formerTeams().size()
             + (suspendedTeams == null ? 0 : suspendedTeams.size())
             + (versionedTeams == null ? 0 : versionedTeams.size())
+            + (expectedRepeats == null ? 0 : expectedRepeats.stream().mapToInt(List::size).sum())
             + (patient == null ? 0 : patient.formerTeams().size());
     return 180
         + target.id().length()

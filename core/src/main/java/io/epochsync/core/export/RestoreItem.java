@@ -33,6 +33,14 @@ public sealed interface RestoreItem {
   @Tag(0x03F8)
   record DirectoryPatient(Directory.PatientListing listing) implements RestoreItem {}
 
+  /**
+   * The sorted teams of each archived assignment of {@code patient} that the operator repeats, in
+   * order.
+   */
+  @Tag(0x5A17)
+  record RepeatedAssignments(String patient, long historyId, List<List<String>> teamLists)
+      implements RestoreItem {}
+
   /** An entry of the user directory. */
   @Tag(0xAFB8)
   record DirectoryUser(Directory.UserListing listing) implements RestoreItem {}

@@ -183,6 +183,8 @@ record CommandPrefetcher(
       case RestoreItem.PurgedRecords part -> prefetchPatient(part.team(), part.patient());
       case RestoreItem.DirectoryPatient entry ->
           prefetchTarget(Target.ofPatient(entry.listing().patient()));
+      case RestoreItem.RepeatedAssignments repeats ->
+          prefetchTarget(Target.ofPatient(repeats.patient()));
       case RestoreItem.DirectoryUser entry -> prefetchTarget(Target.ofUser(entry.listing().user()));
       case RestoreItem.ErasedPurge erased ->
           partition.getDirectory().getPurgeLedger().prefetchRestore(prefetch, erased.purge());

@@ -55,6 +55,8 @@ final class RestoreApplier {
       case RestoreItem.PurgedRecords part ->
           announceCopy(part.team(), part.patient(), part.summary());
       case RestoreItem.DirectoryPatient patient -> directory.restorePatient(patient.listing());
+      case RestoreItem.RepeatedAssignments repeats ->
+          directory.expectRepeats(repeats.patient(), repeats.historyId(), repeats.teamLists());
       case RestoreItem.DirectoryUser user -> directory.restoreUser(user.listing());
       case RestoreItem.RevokedDevice(String device) ->
           directory.getRevokedDevices().addDevice(device);

@@ -45,6 +45,7 @@ public final class RestorePlanner {
   private final Hashes hashes;
   private final int partitionCount;
   private final long restoreId;
+  private final long repeatSinceMillis;
   private final Map<String, TeamRef> teamsByName = new HashMap<>();
   private final Map<String, PatientArchive> patients = new TreeMap<>();
   private final Map<String, Directory.UserListing> users = new TreeMap<>();
@@ -65,6 +66,12 @@ public final class RestorePlanner {
 
   /** {@code target} is the new cluster, which must have started the restore and have every team. */
   public RestorePlanner(ClusterManifest target) {
+    this(target, Long.MAX_VALUE);
+  }
+
+  /** The operator will repeat the calls that completed from {@code repeatSinceMillis} on. */
+  public RestorePlanner(ClusterManifest target, long repeatSinceMillis) {
+    this.repeatSinceMillis = repeatSinceMillis;
     hashes = new Hashes(target.dataId());
     partitionCount = target.partitionCount();
     restoreId = target.getHistoryId();
@@ -148,6 +155,7 @@ public final class RestorePlanner {
         .forEach(report -> addItem(BackupCatalog.PARTITION, new RestoreItem.BackupReport(report)));
     List<AuditEvent> auditEvents = auditOrder.listEvents();
     planLateNoteSettings(auditEvents);
+    planRepeatedAssignments(auditEvents);
     Map<Integer, Long> eventCounts = new HashMap<>();
     for (AuditEvent event : auditEvents) {
       int partition = getDirectory(getAuditOwner(event));
@@ -192,6 +200,27 @@ public final class RestorePlanner {
             addItem(
                 requireNonNull(teamsByName.get(team)).partition(),
                 new RestoreItem.LateNoteSetting(team, isEnabled)));
+  }
+
+  /** The repeat of a patient's only assignment undoes no other. */
+  private void planRepeatedAssignments(List<AuditEvent> auditEvents) {
+    Map<String, List<List<String>>> teamListsByPatient = new TreeMap<>();
+    for (AuditEvent event : auditEvents) {
+      if (event.action() == AuditEvent.Action.PATIENT_ASSIGNED
+          && event.timeMillis() >= repeatSinceMillis) {
+        teamListsByPatient
+            .computeIfAbsent(event.target().id(), _ -> new ArrayList<>())
+            .add(event.teams().stream().distinct().sorted().toList());
+      }
+    }
+    teamListsByPatient.forEach(
+        (patient, teamLists) -> {
+          if (teamLists.size() > 1) {
+            addItem(
+                getDirectory(patient),
+                new RestoreItem.RepeatedAssignments(patient, restoreId, teamLists));
+          }
+        });
   }
 
   private void planPatient(String patient, PatientArchive archive) {

@@ -42,7 +42,9 @@ class RepeatedChangesTest {
     runCalls(calls);
     closeCluster();
 
-    runCalls(calls);
+    runCalls(calls[0], calls[1]);
+    assertThat(sendAssignment(calls[2], "admin")).isEqualTo(409);
+    runCalls(new Call(TEAMS, "{'teams':['north']}"), calls[3]);
 
     assertThat(readTeams()).isEqualTo("[\"north\"]");
   }
@@ -59,20 +61,18 @@ class RepeatedChangesTest {
     assertThat(readTeams()).isEqualTo("[\"south\"]");
   }
 
-  @Test
-  void duplicateFromAnotherCallerUndoesNoMoveToAFormerTeam() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"admin", "records"})
+  void duplicateUndoesNoMoveToAFormerTeam(String user) throws Exception {
     Call grant = new Call(TEAMS, "{'teams':['north'],'sourceVersion':5}");
     Call move = new Call(TEAMS, "{'teams':['south']}");
     runCalls(move, grant);
     closeCluster();
-    runCalls(move);
+    assertThat(sendAssignment(move, "admin")).isEqualTo(200);
 
-    var response = node.sendRequest(TEAMS, grant.body, node.createAdminToken("records", "admin"));
+    assertThat(sendAssignment(grant, user)).isEqualTo(409);
 
-    assertThat(response.statusCode()).isEqualTo(409);
     assertThat(readTeams()).isEqualTo("[\"south\"]");
-    runCalls(grant);
-    assertThat(readTeams()).isEqualTo("[\"north\"]");
   }
 
   @Test
@@ -197,6 +197,11 @@ class RepeatedChangesTest {
     for (Call call : calls) {
       node.callAsAdmin(call.methodAndPath, call.body);
     }
+  }
+
+  /** Returns the status of {@code call} by {@code user}. */
+  private int sendAssignment(Call call, String user) throws Exception {
+    return node.sendRequest(TEAMS, call.body, node.createAdminToken(user, "admin")).statusCode();
   }
 
   private String readTeams() throws Exception {

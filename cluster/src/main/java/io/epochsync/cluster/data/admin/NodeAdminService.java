@@ -405,7 +405,7 @@ public final class NodeAdminService implements AdminService {
       case AMBIGUOUS ->
           throw new ApiException(
               ErrorCode.CONFLICT,
-              "another caller has moved patient "
+              "a call without sourceVersion has moved patient "
                   + patient
                   + " while the cluster is closed, and this sourceVersion is the stored one; if this"
                   + " call is the later of the two, send it without sourceVersion");
