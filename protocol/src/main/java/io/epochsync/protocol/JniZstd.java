@@ -14,17 +14,18 @@ final class JniZstd implements ZstdDecoder {
    */
   private static final int COLUMN_MIN_MATCH = 7;
 
-  private static final ThreadLocal<ZstdCompressCtx> COMPRESSOR =
-      ThreadLocal.withInitial(JniZstd::createCompressor);
-  private static final ThreadLocal<ZstdCompressCtx> COLUMN_COMPRESSOR =
-      ThreadLocal.withInitial(() -> createCompressor().setMinMatch(COLUMN_MIN_MATCH));
-  private static final ThreadLocal<ZstdDecompressCtx> DECOMPRESSOR =
-      ThreadLocal.withInitial(ZstdDecompressCtx::new);
+  private static final ThreadResources<ZstdCompressCtx> COMPRESSOR =
+      new ThreadResources<>(JniZstd::createCompressor, ZstdCompressCtx::close);
+  private static final ThreadResources<ZstdCompressCtx> COLUMN_COMPRESSOR =
+      new ThreadResources<>(
+          () -> createCompressor().setMinMatch(COLUMN_MIN_MATCH), ZstdCompressCtx::close);
+  private static final ThreadResources<ZstdDecompressCtx> DECOMPRESSOR =
+      new ThreadResources<>(ZstdDecompressCtx::new, ZstdDecompressCtx::close);
   private static final ScratchArray COMPRESSED = new ScratchArray();
 
   /** Writes the compressed length, and a zstd frame up to each of {@code frameEnds}. */
   static void writeFrames(ByteWriter raw, int[] frameEnds, boolean hasColumns, ByteWriter output) {
-    ZstdCompressCtx compressor = (hasColumns ? COLUMN_COMPRESSOR : COMPRESSOR).get();
+    ZstdCompressCtx compressor = (hasColumns ? COLUMN_COMPRESSOR : COMPRESSOR).getResource();
     long bound = Zstd.compressBound(raw.size()) + frameEnds.length * Zstd.compressBound(0);
     byte[] compressed = COMPRESSED.acquireArray((int) bound);
     int length = 0;
@@ -41,7 +42,9 @@ final class JniZstd implements ZstdDecoder {
   @Override
   public int decompressFrames(byte[] input, int offset, int length, byte[] output, int maxLength) {
     try {
-      return DECOMPRESSOR.get().decompressByteArray(output, 0, maxLength, input, offset, length);
+      return DECOMPRESSOR
+          .getResource()
+          .decompressByteArray(output, 0, maxLength, input, offset, length);
     } catch (ZstdException e) {
       throw new MalformedDataException("invalid zstd frame of " + length + " bytes", e);
     }
