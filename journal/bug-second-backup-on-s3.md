@@ -12,7 +12,7 @@ and takes over after 10 s without a change. The former holder then cannot create
 the file would compare two machines' clocks.
 
 **First attempt.** An independent tester (a model) broke it twice. A paused run that continued wrote one more segment, which ended its successor too, so
-`LockCheckingStore` now checks the lease before every change. A run in another PID namespace with the same host name took the holder for dead, so a process ID
+`GuardedStore` now checks the lease before every change. A run in another PID namespace with the same host name took the holder for dead, so a process ID
 now counts only within one boot and namespace.
 
 **Test.** `RecoveryDrillIT` starts a second run on MinIO. `FileLeaseTest` covers the takeover.

@@ -15,13 +15,17 @@ import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A {@link WriterLock} for a store without locks. The holder keeps creating the next of a series of
  * numbered files. A writer takes over by creating that file first, which ends the former holder's
- * lease, so no clocks are compared. Thread-safe.
+ * lease, so no clocks are compared. A renewal can therefore be repeated after an outage of any
+ * length. Thread-safe.
  */
 final class FileLease implements WriterLock {
+  private static final Logger LOGGER = LoggerFactory.getLogger(FileLease.class);
   private static final String DIRECTORY = ".lease";
   private static final int RENEWALS_PER_TIMEOUT = 5;
 
@@ -39,7 +43,14 @@ final class FileLease implements WriterLock {
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().daemon().name("backup-lease").factory());
   private long generation;
+
+  /** When the first attempt to create the file of {@link #generation} started. */
   private long renewedNanos;
+
+  /** Whether that file may be missing, or may have a successor. */
+  private boolean isRenewalPending;
+
+  /** Why the lease has ended for good. */
   private @Nullable IOException failure;
 
   private FileLease(FileStore store, Duration timeout) {
@@ -52,15 +63,26 @@ final class FileLease implements WriterLock {
     FileLease lease = new FileLease(store, timeout);
     lease.takeOver();
     lease.renewer.scheduleWithFixedDelay(
-        lease::renewIfDue, lease.renewalNanos, lease.renewalNanos / 2, TimeUnit.NANOSECONDS);
+        lease::tryRenew, lease.renewalNanos, lease.renewalNanos / 2, TimeUnit.NANOSECONDS);
     return lease;
   }
 
   @Override
   public synchronized void requireHeld() throws IOException {
-    renewIfDue();
     if (failure != null) {
       throw new IOException(failure.getMessage(), failure);
+    }
+    try {
+      finishRenewal();
+      // A repeated renewal can find its file from long ago, which no other writer takes as new.
+      if (System.nanoTime() - renewedNanos >= renewalNanos) {
+        createNextFile(holder);
+      }
+    } catch (TransientStoreException e) {
+      throw e;
+    } catch (IOException e) {
+      failure = e;
+      throw e;
     }
   }
 
@@ -69,7 +91,12 @@ final class FileLease implements WriterLock {
     renewer.shutdown();
     if (failure == null) {
       failure = new IOException("the lease of " + store.getLocation() + " is released");
-      createNextFile("");
+      try {
+        finishRenewal();
+        createNextFile("");
+      } catch (TransientStoreException e) {
+        LOGGER.warn("the lease is not released, and ends at its timeout: {}", e.getMessage());
+      }
     }
   }
 
@@ -103,19 +130,30 @@ final class FileLease implements WriterLock {
             && ProcessHandle.of(Long.parseLong(matcher.group(1))).isEmpty());
   }
 
-  private synchronized void renewIfDue() {
-    if (failure == null && System.nanoTime() - renewedNanos >= renewalNanos) {
-      try {
-        createNextFile(holder);
-      } catch (IOException e) {
-        failure = e;
-      }
+  private void tryRenew() {
+    try {
+      requireHeld();
+    } catch (IOException e) {
+      // The holder's next check repeats the renewal, or throws its lasting failure.
+      LOGGER.debug("cannot renew the lease of {}", store.getLocation(), e);
+    }
+  }
+
+  private void finishRenewal() throws IOException {
+    if (isRenewalPending) {
+      createCurrentFile(holder);
     }
   }
 
   private void createNextFile(String content) throws IOException {
     renewedNanos = System.nanoTime();
-    String name = Long.toString(++generation);
+    generation++;
+    isRenewalPending = true;
+    createCurrentFile(content);
+  }
+
+  private void createCurrentFile(String content) throws IOException {
+    String name = Long.toString(generation);
     try {
       store.createFile(DIRECTORY + "/" + name, content.getBytes(UTF_8));
     } catch (FileAlreadyExistsException e) {
@@ -124,6 +162,7 @@ final class FileLease implements WriterLock {
     // The creation also succeeds if a later holder has already deleted its file of that name.
     List<String> files = store.listFiles(DIRECTORY);
     requireLastGeneration(files);
+    isRenewalPending = false;
     store.deleteFiles(DIRECTORY, files.stream().filter(file -> !file.equals(name)).toList());
   }
 

@@ -31,35 +31,37 @@ import software.amazon.awssdk.services.s3.model.S3Object;
  *
  * @param hasVersions whether a deletion has shown that the bucket keeps old versions
  */
-record S3Store(S3Client client, String bucket, String prefix, AtomicBoolean hasVersions)
+record S3Store(
+    S3Client client, S3Failures failures, String bucket, String prefix, AtomicBoolean hasVersions)
     implements FileStore {
   static final String SCHEME = "s3://";
 
   private static final int PRECONDITION_FAILED = 412;
-  private static final int NOT_IMPLEMENTED = 501;
   private static final Duration LEASE_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration RETRY_TIMEOUT = Duration.ofMinutes(10);
 
   static FileStore open(String target, S3ClientBuilder builder) throws IOException {
     String[] parts = target.substring(SCHEME.length()).replaceAll("/+$", "").split("/", 2);
     if (parts[0].isEmpty()) {
       throw new IllegalArgumentException("the target " + target + " names no bucket");
     }
-    // Other servers than Amazon's often lack host names for buckets, and the newer checksums.
-    boolean isCustom =
-        System.getenv("AWS_ENDPOINT_URL") != null || System.getenv("AWS_ENDPOINT_URL_S3") != null;
     try {
+      builder.httpClientBuilder(UrlConnectionHttpClient.builder());
+      // Other servers than Amazon's often lack host names for buckets, and the newer checksums.
+      boolean isCustom = hasCustomEndpoint(builder);
+      S3Failures failures = new S3Failures();
       S3Client client =
           builder
-              .httpClientBuilder(UrlConnectionHttpClient.builder())
+              .overrideConfiguration(settings -> settings.addExecutionInterceptor(failures))
               .forcePathStyle(isCustom)
               .requestChecksumCalculation(
                   isCustom
                       ? RequestChecksumCalculation.WHEN_REQUIRED
                       : RequestChecksumCalculation.WHEN_SUPPORTED)
               .build();
-      return new LockCheckingStore(
-          new S3Store(
-              client, parts[0], parts.length == 1 ? "" : parts[1] + "/", new AtomicBoolean()));
+      String prefix = parts.length == 1 ? "" : parts[1] + "/";
+      return new GuardedStore(
+          new S3Store(client, failures, parts[0], prefix, new AtomicBoolean()), RETRY_TIMEOUT);
     } catch (SdkException e) {
       throw new IOException("cannot open " + target + ": " + e.getMessage(), e);
     }
@@ -83,7 +85,7 @@ record S3Store(S3Client client, String bucket, String prefix, AtomicBoolean hasV
       if (!(e instanceof S3Exception refusal && refusal.statusCode() == PRECONDITION_FAILED)) {
         throw describeFailure(name, e);
       }
-      // The SDK repeats a request whose response was lost.
+      // A request is repeated if its response was lost.
       if (!Arrays.equals(readFile(name), content)) {
         throw new FileAlreadyExistsException(getLocation() + name);
       }
@@ -155,7 +157,7 @@ record S3Store(S3Client client, String bucket, String prefix, AtomicBoolean hasV
           .map(this::getDirectoryName)
           .toList();
     } catch (SdkException e) {
-      if (isRefusal(e)) {
+      if (S3Failures.isRefusal(e)) {
         return listDirectories();
       }
       throw describeFailure("", e);
@@ -197,7 +199,7 @@ record S3Store(S3Client client, String bucket, String prefix, AtomicBoolean hasV
       visitVersionPages(directory, page -> page.versions().forEach(this::deleteOldVersion));
       visitVersionPages(directory, page -> page.deleteMarkers().forEach(this::deleteMarker));
     } catch (SdkException e) {
-      if (!isRefusal(e)) {
+      if (!S3Failures.isRefusal(e)) {
         throw describeFailure(directory, e);
       }
       if (hasVersions.get()) {
@@ -239,17 +241,17 @@ record S3Store(S3Client client, String bucket, String prefix, AtomicBoolean hasV
     try {
       client.deleteObject(delete -> delete.bucket(bucket).key(key).versionId(versionId));
     } catch (S3Exception e) {
-      if (hasContent || !isRefusal(e)) {
+      if (hasContent || !S3Failures.isRefusal(e)) {
         throw e;
       }
     }
   }
 
-  /** Returns whether the server denies or lacks the call, in contrast to a transient failure. */
-  private static boolean isRefusal(SdkException failure) {
-    return failure instanceof S3Exception response
-        && (response.statusCode() / 100 == 4 || response.statusCode() == NOT_IMPLEMENTED)
-        && !response.isThrottlingException();
+  /** Only a built client has the endpoint from the SDK's variables, properties and profiles. */
+  private static boolean hasCustomEndpoint(S3ClientBuilder builder) {
+    try (S3Client client = builder.build()) {
+      return client.serviceClientConfiguration().endpointOverride().isPresent();
+    }
   }
 
   private String getDirectoryName(CommonPrefix directory) {
@@ -269,6 +271,9 @@ record S3Store(S3Client client, String bucket, String prefix, AtomicBoolean hasV
   }
 
   private IOException describeFailure(String name, SdkException failure) {
-    return new IOException(getLocation() + name + ": " + failure.getMessage(), failure);
+    String message = getLocation() + name + ": " + failure.getMessage();
+    return failures.isTransient(failure)
+        ? new TransientStoreException(message, failure)
+        : new IOException(message, failure);
   }
 }

@@ -72,10 +72,11 @@ class FileLeaseTest {
                 ? FileLease.acquire(store, SHORT_TIMEOUT)
                 : method.invoke(store, arguments);
     FileStore leased =
-        new LockCheckingStore(
+        new GuardedStore(
             (FileStore)
                 Proxy.newProxyInstance(
-                    getClass().getClassLoader(), new Class<?>[] {FileStore.class}, handler));
+                    getClass().getClassLoader(), new Class<?>[] {FileStore.class}, handler),
+            Duration.ZERO);
     WriterLock lock = leased.lockForWriting();
     store.createFile(".lease/" + Integer.MAX_VALUE, new byte[0]);
     Tasks.sleepMillis(SHORT_TIMEOUT.toMillis());
