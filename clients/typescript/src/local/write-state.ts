@@ -16,11 +16,8 @@ export type WriteState = 'replacing' | 'queued' | 'applied' | 'retained' | 'held
  */
 export type WithdrawalOutcome = 'withdrawn' | 'access_lost' | 'decided' | 'not_found';
 
-export function getWriteState({
-  result,
-  replacedKey,
-  retainedAtMillis,
-}: QueuedMutation): WriteState {
+export function getWriteState(mutation: QueuedMutation): WriteState {
+  const { result, replacedKey, retainedAtMillis } = mutation;
   if (!result) {
     return replacedKey === undefined ? 'queued' : 'replacing';
   }
