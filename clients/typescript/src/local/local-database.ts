@@ -4,8 +4,7 @@ import { createKey } from '../protocol/keys.js';
 import { Semaphore } from '../semaphore.js';
 import { GuardedMarker } from '../store/guarded-marker.js';
 import { GuardedStore } from '../store/guarded-store.js';
-import { WriteBatch } from '../store/store.js';
-import type { Marker, Store } from '../store/store.js';
+import type { Marker, Store, WriteBatch } from '../store/store.js';
 import { LocalState } from './local-state.js';
 import type { LocalPolicy } from './local-state.js';
 import { addFormatVersion, checkFormatVersion } from './store-format.js';
@@ -41,8 +40,6 @@ export class LocalDatabase {
   private state: LocalState | undefined;
   private needsReload = false;
   private deferredActions: DeferrableAction[] = [];
-  /** The rows that `commitBatch` has left out. `state` includes them, and `metadata` does not. */
-  private readonly deferredRows = new Map<string, string>();
   private lastSyncSuccessMillis = 0;
   private user: string | undefined;
   /** The patients of the state before a suspension, until the store has been read again. */
@@ -178,14 +175,9 @@ export class LocalDatabase {
         if (this.isOutdated()) {
           this.state = undefined;
           this.deferredActions = [];
-          this.deferredRows.clear();
         }
         await this.trySaveClock();
-        if (
-          this.deferredActions.length > 0 ||
-          this.deferredRows.size > 0 ||
-          this.state?.queue.isEmpty() === false
-        ) {
+        if (this.deferredActions.length > 0 || this.state?.queue.isEmpty() === false) {
           // An empty transaction detects a deleted database, and then stores the writes again.
           await this.runTransaction(() => undefined).catch((error: unknown) =>
             this.listeners.emit('error', error),
@@ -247,7 +239,6 @@ export class LocalDatabase {
     this.resumeCount++;
     this.metadata = new Map();
     this.deferredActions = [];
-    this.deferredRows.clear();
     this.lastSyncSuccessMillis = 0;
     if (this.store.isSuspended()) {
       await this.store.resume();
@@ -349,7 +340,7 @@ export class LocalDatabase {
     await state.replica.flush();
     addFormatVersion(state.batch, this.metadata);
     // An empty batch lets the store finish an erasure for which it had no space.
-    await this.commitBatch(state.batch);
+    await this.commitRows(state.batch);
     state.batch.clear();
     this.state = state;
     this.needsReload = false;
@@ -357,65 +348,17 @@ export class LocalDatabase {
     await this.removalMarker.clear();
     await this.identityMarker.clear();
     this.notifyListeners(state);
-    await this.trySaveDeferredRows();
     return result;
-  }
-
-  /**
-   * A browser over its quota commits only transactions without a put. So if `batch` fails and all its
-   * puts are deferrable, this commits its deletions alone and adds the puts to `deferredRows`.
-   */
-  private async commitBatch(batch: WriteBatch): Promise<void> {
-    try {
-      await this.commitRows(batch);
-    } catch (error) {
-      const puts = [...batch.metadata].filter((row): row is [string, string] => row[1] !== null);
-      if (
-        !(error instanceof StoreError) ||
-        isClosedHandle(error) ||
-        puts.length === 0 ||
-        puts.some(([key]) => !batch.deferrableKeys.has(key)) ||
-        [...batch.segments.values()].some((value) => value !== null)
-      ) {
-        throw error;
-      }
-      const deletions = new WriteBatch();
-      deletions.erasesData = batch.erasesData;
-      deletions.hidesData = batch.hidesData;
-      batch.segments.forEach((value, key) => deletions.segments.set(key, value));
-      batch.metadata.forEach((value, key) => deletions.metadata.set(key, value));
-      puts.forEach(([key]) => deletions.metadata.delete(key));
-      await this.commitRows(deletions);
-      puts.forEach(([key, value]) => this.deferredRows.set(key, value));
-    }
   }
 
   private async commitRows(batch: WriteBatch): Promise<void> {
     await this.store.commit(batch);
     for (const [key, value] of batch.metadata) {
-      this.deferredRows.delete(key);
       if (value === null) {
         this.metadata.delete(key);
       } else {
         this.metadata.set(key, value);
       }
-    }
-  }
-
-  /** Uses a transaction of its own, so that `deferredRows` blocks no later deletion. */
-  private async trySaveDeferredRows(): Promise<void> {
-    if (this.deferredRows.size === 0) {
-      return;
-    }
-    const batch = new WriteBatch();
-    this.deferredRows.forEach((value, key) => batch.metadata.set(key, value));
-    try {
-      await this.commitRows(batch);
-    } catch (error) {
-      if (!(error instanceof StoreError)) {
-        throw error;
-      }
-      this.needsReload = true;
     }
   }
 
@@ -430,12 +373,6 @@ export class LocalDatabase {
   private async loadState(): Promise<LocalState> {
     const metadata = await this.store.readMetadata();
     checkFormatVersion(metadata);
-    for (const key of this.deferredRows.keys()) {
-      // An eviction has deleted the row, or a failed commit has stored a newer one.
-      if (metadata.get(key) !== this.metadata.get(key)) {
-        this.deferredRows.delete(key);
-      }
-    }
     if (metadata.size === 0 && this.metadata.size > 0) {
       // The browser has evicted the database. Only the writes cannot be pulled again.
       const evicted = this.createState();
@@ -466,11 +403,7 @@ export class LocalDatabase {
 
   /** Returns the state of `metadata` and the deferred actions, whose events were already emitted. */
   private createState(): LocalState {
-    const metadata =
-      this.deferredRows.size > 0
-        ? new Map([...this.metadata, ...this.deferredRows])
-        : this.metadata;
-    const state = new LocalState(this.store, metadata, this.policy, this.state);
+    const state = new LocalState(this.store, this.metadata, this.policy, this.state);
     this.deferredActions.forEach((action) => action(state));
     state.takeEvents();
     return state;

@@ -17,7 +17,7 @@ import { RecentSaves } from './recent-saves.js';
 import { Replica } from './replica.js';
 import type { TeamReplica } from './replica.js';
 import { RetentionClock } from './retention-clock.js';
-import { addFormatVersion } from './store-format.js';
+import { FORMAT_VERSION_KEY } from './store-format.js';
 import { isStoredOnServer, UploadQueue } from './upload-queue.js';
 import type { QueuedMutation } from './upload-queue.js';
 import { WriteReplayer } from './write-replayer.js';
@@ -352,7 +352,7 @@ export class LocalState {
       this.batch.metadata.set(key, null);
     }
     this.device.writeRowsThatOutliveWipe();
-    addFormatVersion(this.batch, storedMetadata);
+    this.batch.metadata.delete(FORMAT_VERSION_KEY);
     for (const [key, value] of this.batch.metadata) {
       if (value === storedMetadata.get(key)) {
         this.batch.metadata.delete(key);

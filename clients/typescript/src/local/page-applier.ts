@@ -1,9 +1,9 @@
-import xxhash from 'xxhashjs';
 import { GapError } from '../errors.js';
 import { hasAllRemovals, isTeamResync } from '../protocol/events.js';
 import type { ChangeEvent, Notice, Page, StateEvent } from '../protocol/events.js';
 import { EncodedOperations } from '../protocol/operations.js';
 import type { RequestTime } from './offline-clock.js';
+import { hashPatientId } from './patient-hashes.js';
 import type { Replica, TeamReplica } from './replica.js';
 
 /**
@@ -41,6 +41,7 @@ export function applyPage(
       gapCursor: team.header.cursor,
       earlyRemovals: undefined,
     });
+    replica.hashes.writeRow(team);
     return { type: 'gap', notices, error: new GapError(teamId, patient, detail) };
   };
   for (const event of page.events) {
@@ -78,6 +79,7 @@ export function applyPage(
     team.isCurrent = true;
     team.syncedMillisByPatient.clear();
   }
+  replica.hashes.writeRow(team);
   return { type: 'applied', notices };
 }
 
@@ -90,28 +92,19 @@ export function applyRemovals(replica: Replica, teamId: string, notices: readonl
   if (!team) {
     return;
   }
-  const hashes = [];
   for (const notice of notices) {
     if (
-      notice.type === 'remove' &&
       notice.scope === 'patient' &&
-      notice.reason !== 'purged' &&
-      team.copy.has(notice.patient)
+      team.copy.has(notice.patient) &&
+      !replica.hashes.hasRow(team)
     ) {
-      hashes.push(hashPatientId(notice.patient));
+      replica.hashes.writeRow(team);
     }
     applyNotice(replica, team, notice);
     if (!replica.teams.has(teamId)) {
       return;
     }
   }
-  if (hashes.length > 0 && team.header.cursor !== null) {
-    replica.addEarlyRemovals(team, hashes);
-  }
-}
-
-function hashPatientId(patient: string): string {
-  return `hash-${xxhash.h32(patient, 0).toString(16)}`;
 }
 
 /**
@@ -119,10 +112,11 @@ function hashPatientId(patient: string): string {
  * removals. A restore has then lost it, and no page would bring the patient back.
  */
 function updateEarlyRemovals(replica: Replica, team: TeamReplica, page: Page): string | undefined {
-  if (!page.isEarly && !team.header.earlyRemovals) {
+  const earlyRemovals = replica.listEarlyRemovals(team);
+  if (!page.isEarly && earlyRemovals.length === 0) {
     return undefined;
   }
-  const patients = new Set(page.events.some(isTeamResync) ? [] : team.header.earlyRemovals);
+  const patients = new Set(page.events.some(isTeamResync) ? [] : earlyRemovals);
   for (const event of page.events) {
     if (event.type === 'remove' && event.scope === 'patient') {
       patients[page.isEarly && event.reason !== 'purged' ? 'add' : 'delete'](event.patient);

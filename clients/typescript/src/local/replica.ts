@@ -6,6 +6,7 @@ import type { Store, WriteBatch } from '../store/store.js';
 import { COPY_KINDS, CopyIndex } from './copy-index.js';
 import type { CopyEntry, CopyKind } from './copy-index.js';
 import { PatientCopy } from './patient-copy.js';
+import { PatientHashes } from './patient-hashes.js';
 
 interface TeamHeader {
   cursor: string | null;
@@ -39,10 +40,11 @@ export interface TeamReplica extends Record<CopyKind, Map<string, PatientCopy>> 
  *
  * Metadata is in memory and record data only in the store. Methods change memory at once and add
  * their writes to `batch`; `flush` adds the rest. Metadata keys are `team/TEAM`,
- * `purged/PATIENT`, `purged/PATIENT/RECORD` and those of `CopyIndex`.
+ * `purged/PATIENT`, `purged/PATIENT/RECORD` and those of `CopyIndex` and `PatientHashes`.
  */
 export class Replica {
   readonly teams = new Map<string, TeamReplica>();
+  readonly hashes: PatientHashes;
   /** Whether a removal has outdated a copy since the last events were taken. */
   hasNewOutdatedCopy = false;
   private readonly purgedPatients = new Set<string>();
@@ -67,6 +69,7 @@ export class Replica {
     metadata: ReadonlyMap<string, string>,
   ) {
     this.index = new CopyIndex(metadata);
+    this.hashes = new PatientHashes(batch, metadata);
     for (const { team, kind, patient, header } of this.index.listEntries()) {
       this.getOrCreateTeam(team)[kind].set(patient, new PatientCopy(header));
     }
@@ -113,23 +116,21 @@ export class Replica {
     const json = JSON.stringify(Object.assign(team.header, update));
     if (json !== previousJson) {
       this.batch.metadata.set(`team/${team.id}`, json);
-      this.batch.deferrableKeys.delete(`team/${team.id}`);
     }
   }
 
-  /** Appends `hashes` to `earlyRemovals`. The team's row is deferrable if it has no other change. */
-  addEarlyRemovals(team: TeamReplica, hashes: readonly string[]): void {
-    const key = `team/${team.id}`;
-    const isDeferrable = !this.batch.metadata.has(key) || this.batch.deferrableKeys.has(key);
-    this.updateTeam(team, { earlyRemovals: [...(team.header.earlyRemovals ?? []), ...hashes] });
-    if (isDeferrable) {
-      this.batch.deferrableKeys.add(key);
-    }
+  /** Returns the patients whose removal is ahead of the team's cursor, each as its ID or a hash of that. */
+  listEarlyRemovals(team: TeamReplica): string[] {
+    return [
+      ...(team.header.earlyRemovals ?? []),
+      ...this.hashes.listRemovals(team, this.purgedPatients),
+    ];
   }
 
   removeTeam(team: TeamReplica): void {
     this.removeAllPatients(team);
     this.teams.delete(team.id);
+    this.hashes.deleteRow(team);
     this.batch.metadata.set(`team/${team.id}`, null);
   }
 
@@ -373,6 +374,7 @@ export class Replica {
 
   /** Makes the new copy remember `minVersion`, and that of another team's removed copy. */
   private markArrivedCopy(team: TeamReplica, patient: string, minVersion: number): void {
+    this.hashes.markChanged(team);
     this.raiseMinVersion(team, 'copy', patient, minVersion);
     const removed = this.removedCopies.get(patient);
     this.removedCopies.delete(patient);
@@ -415,6 +417,7 @@ export class Replica {
       this.dirtyCopies.delete(copy);
       this.index.removeEntry(copy.header.id);
       if (kind === 'copy') {
+        this.hashes.markChanged(team);
         this.changedPatients.add(patient);
       }
     }

@@ -2,7 +2,7 @@ import { StoreError } from '../errors.js';
 import type { WriteBatch } from '../store/store.js';
 
 /** A store of release 0.1.0 or 0.2.0 has no such row, one of 0.3.0 has 3, and one of 0.4.0 has 4. Their rows are converted when they are read. */
-const FORMAT_VERSION_KEY = 'formatVersion';
+export const FORMAT_VERSION_KEY = 'formatVersion';
 const FORMAT_VERSION = 5;
 
 /** Throws a `StoreError` if a newer release has written `metadata`. */
@@ -16,13 +16,10 @@ export function checkFormatVersion(metadata: ReadonlyMap<string, string>): void 
   }
 }
 
-/** Adds the version to a batch that changes the store. Opening a store thus needs no disk space. */
+/** Adds the version to a batch that puts a row. Opening a store and deleting rows thus need no disk space. */
 export function addFormatVersion(batch: WriteBatch, metadata: ReadonlyMap<string, string>): void {
   const version = String(FORMAT_VERSION);
-  if (
-    !batch.isEmpty() &&
-    (metadata.get(FORMAT_VERSION_KEY) !== version || batch.metadata.has(FORMAT_VERSION_KEY))
-  ) {
+  if (metadata.get(FORMAT_VERSION_KEY) !== version && batch.hasPuts()) {
     batch.metadata.set(FORMAT_VERSION_KEY, version);
   }
 }

@@ -12,17 +12,20 @@ export class WriteBatch {
   erasesData = false;
   /** Whether the batch hides data, which must stay hidden even if the commit fails. */
   hidesData = false;
-  /** The keys of `metadata` whose rows the client may commit after the deletions. A store ignores it. */
-  readonly deferrableKeys = new Set<string>();
 
   isEmpty(): boolean {
     return this.metadata.size === 0 && this.segments.size === 0;
   }
 
+  hasPuts(): boolean {
+    return [this.metadata, this.segments].some((rows) =>
+      [...rows.values()].some((value) => value !== null),
+    );
+  }
+
   clear(): void {
     this.metadata.clear();
     this.segments.clear();
-    this.deferrableKeys.clear();
     this.erasesData = this.hidesData = false;
   }
 }
