@@ -130,13 +130,14 @@ export class SyncClient {
       this.context.listPullStates().forEach((pull) => pull.priorityRound.restart());
     }
     this.shouldFollow = true;
+    this.context.persistentPush.enable();
     void this.updateFollowingSession();
   }
 
   /** Ends the streams and requests that `startFollowing` started. */
-  stopFollowing(): Promise<void> {
+  async stopFollowing(): Promise<void> {
     this.shouldFollow = false;
-    return this.updateFollowingSession();
+    await Promise.all([this.updateFollowingSession(), this.context.persistentPush.disable()]);
   }
 
   /**
@@ -309,6 +310,8 @@ export class SyncClient {
     await this.syncMutex.runWithPermit(async () => {
       await this.stopFollowing();
       this.context.tokens.close();
+      // The application can have called `startFollowing` during the wait.
+      void this.context.persistentPush.disable();
       this.context = new SyncContext(this.config, this.database, this.listeners);
       await this.database.wipe(force, foreignWriteCount);
     });

@@ -95,14 +95,18 @@ export class PullScheduler {
     }
   }
 
+  private countLargePushes(): number {
+    return this.largePushCount + this.context.persistentPush.countDetachedConnections();
+  }
+
   /** Only polled teams need the connections that large pushes take. */
   private getMaxStreamCount(): number {
-    return MAX_STREAM_COUNT - (this.teams.size > MAX_STREAM_COUNT ? this.largePushCount : 0);
+    return MAX_STREAM_COUNT - (this.teams.size > MAX_STREAM_COUNT ? this.countLargePushes() : 0);
   }
 
   /** Returns whether a browser would queue one of the open pulls and large pushes. */
   private exceedsConnectionLimit(): boolean {
-    return this.openPullCount + this.largePushCount > BROWSER_CONNECTION_COUNT;
+    return this.openPullCount + this.countLargePushes() > BROWSER_CONNECTION_COUNT;
   }
 
   /** Returns undefined, without a request, if the team cannot have a connection of its own. */

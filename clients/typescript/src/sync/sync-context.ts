@@ -2,6 +2,7 @@ import type { ClientConfig } from '../config.js';
 import type { Listeners } from '../listeners.js';
 import type { LocalDatabase } from '../local/local-database.js';
 import { hasBodyStream } from './fetch-support.js';
+import { PersistentPush } from './persistent-push.js';
 import { PullState } from './pull-state.js';
 import { PushState } from './pusher.js';
 import { RequestOrder } from './request-order.js';
@@ -22,6 +23,7 @@ export class SyncContext {
   readonly statusSize = createStatusSizeLimit();
   readonly pullOrder = new RequestOrder();
   readonly pushOrder = new RequestOrder();
+  readonly persistentPush: PersistentPush = new PersistentPush(this);
   /** Whether the latest request was answered by an open cluster. */
   isConnected = false;
   /** The history of the latest response that has named one. */

@@ -1,7 +1,7 @@
 import { canDependOnToken } from '../errors.js';
 import { isRemoval } from '../protocol/events.js';
 import { KeyedMutex, Semaphore } from '../semaphore.js';
-import type { AttemptOutcome } from './attempt.js';
+import type { Attempt, AttemptOutcome } from './attempt.js';
 import { proveOwner } from './cursor-authentication.js';
 import { MAX_PULL_COUNT, PullScheduler } from './pull-scheduler.js';
 import { listPushGroups, pushMutations } from './pusher.js';
@@ -173,7 +173,7 @@ export class SyncSession {
 
   /** @param skipsRunningTasks whether a task that waits for a quota keeps its delay */
   private async startPushes(runner: TaskRunner, skipsRunningTasks = false): Promise<void> {
-    const { database, pushOrder } = this.context;
+    const { database, persistentPush, pushOrder } = this.context;
     const groups = await database.read(({ queue }) => listPushGroups(queue));
     for (const group of pushOrder.sortTasks(groups, MAX_PUSH_COUNT, getPushTaskName)) {
       const { team, isLarge } = group;
@@ -184,9 +184,9 @@ export class SyncSession {
       const { push, largePush } = this.context.getTeamState(team);
       this.needsFinalPull ||= runner === this.runner;
       runner.startTask(name, team, async (attempt) => {
-        const sendPush = (): Promise<AttemptOutcome> =>
+        const sendPush = (pushAttempt: Attempt): Promise<AttemptOutcome> =>
           pushMutations(
-            attempt,
+            pushAttempt,
             group,
             isLarge ? largePush : push,
             this.context.config.conflictRules,
@@ -196,7 +196,9 @@ export class SyncSession {
           outcome = await this.pushGroupMutex.runExclusive(name, () =>
             this.pushConnections.runWithPermit(() =>
               pushOrder.runRequest(name, attempt.transport, () =>
-                isLarge ? this.pulls.runLargePush(sendPush) : sendPush(),
+                isLarge
+                  ? this.pulls.runLargePush(() => persistentPush.runPush(name, attempt, sendPush))
+                  : sendPush(attempt),
               ),
             ),
           );

@@ -69,7 +69,7 @@ export class Transport {
 
   constructor(
     private readonly context: SyncContext,
-    private readonly signal: AbortSignal,
+    readonly signal: AbortSignal,
   ) {
     this.peerWatcher = new PeerWatcher(context.config, context.topology, signal);
     signal.addEventListener('abort', () => {
