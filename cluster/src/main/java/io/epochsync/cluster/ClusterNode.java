@@ -170,7 +170,11 @@ public final class ClusterNode {
   }
 
   public SyncService getSyncService() {
-    return getConsistentDataPlane().getSyncService();
+    SyncService service = getConsistentDataPlane().getSyncService();
+    if (readiness.isIsolated()) {
+      throw new ApiException(ErrorCode.UNAVAILABLE, getReadiness().reason());
+    }
+    return service;
   }
 
   public AdminService getAdminService() {

@@ -14,6 +14,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A running node cannot take part in a group, because of its disk or of a cut link. */
 final class BlockedRepairTest {
@@ -144,6 +146,46 @@ final class BlockedRepairTest {
     assertThat(readStatus().partitions())
         .flatMap(ClusterStatus.Group::replicas)
         .allMatch(ClusterStatus.Replica::isCaughtUp);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void replicasBypassALinkThatStaysCut(boolean includesController) {
+    scenario.scheduler.runFor(10_000);
+    int controller = readStatus().controller().leader();
+    int first = includesController ? controller : (controller + 1) % nodes.size();
+    int second = (first + 1) % nodes.size();
+    cutLink(first, second);
+
+    scenario.scheduler.runFor(10_000);
+    assertThat(readStatus().nodes()).allMatch(node -> node.health() == ClusterStatus.NodeHealth.UP);
+    assertThat(readStatus().partitions())
+        .anyMatch(group -> hasReplica(group, first) && hasReplica(group, second));
+    scenario.scheduler.runFor(90_000);
+
+    assertThat(readStatus().isSettled()).isTrue();
+    assertThat(readStatus().partitions())
+        .allSatisfy(
+            group ->
+                assertThat(group.replicas())
+                    .hasSize(3)
+                    .allMatch(ClusterStatus.Replica::isCaughtUp));
+  }
+
+  @Test
+  void nodeThatIsCutFromTheControllerRepairsThePartitionsThatItLeads() {
+    scenario.scheduler.runFor(10_000);
+    int controller = readStatus().controller().leader();
+    List<Integer> others = Lists.subtract(List.of(4, 3, 2, 0), List.of(controller));
+    cutLink(controller, others.getFirst());
+    nodes.get(others.get(1)).killProcess();
+
+    scenario.scheduler.runFor(90_000);
+
+    // A partition on both ends of the link and on the dead node has no majority.
+    assertThat(readStatus().partitions())
+        .filteredOn(group -> hasReplica(group, others.get(1)))
+        .allMatch(group -> hasReplica(group, controller) && hasReplica(group, others.getFirst()));
   }
 
   private void cutLink(int first, int second) {

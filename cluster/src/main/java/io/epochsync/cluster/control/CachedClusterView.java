@@ -43,6 +43,7 @@ final class CachedClusterView implements ClusterView {
   private final ErasureRecord erasureRecord;
   private final LossReporter lossReporter;
   private final MarkerRenewal markers;
+  private final ReadinessMonitor readiness;
   private final DetectedLosses losses;
   private final int localNode;
   private final ClusterState state;
@@ -64,7 +65,9 @@ final class CachedClusterView implements ClusterView {
       StoreProvider stores,
       ErasureRecord erasureRecord,
       LossReporter lossReporter,
-      MarkerRenewal markers) {
+      MarkerRenewal markers,
+      ReadinessMonitor readiness) {
+    this.readiness = readiness;
     this.markers = markers;
     this.lossReporter = lossReporter;
     losses = lossReporter.cache().getLosses();
@@ -92,6 +95,11 @@ final class CachedClusterView implements ClusterView {
   @Override
   public int getLocalNode() {
     return localNode;
+  }
+
+  @Override
+  public boolean isIsolated() {
+    return readiness.isIsolated();
   }
 
   @Override

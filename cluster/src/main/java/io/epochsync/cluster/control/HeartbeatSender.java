@@ -64,6 +64,12 @@ final class HeartbeatSender {
     return loop.getMonotonicMillis() < contactExpiryMillis;
   }
 
+  /** Returns whether the controller is silent, or all nodes that share a group with this one. */
+  boolean isCutOff() {
+    return node.controller().getSilenceMillis() >= config.control().getDownTimeoutMillis()
+        || node.links().hasEveryPeerFailed();
+  }
+
   /** Sends a last heartbeat, so that the controller gives this node no more leaders. */
   void stop() {
     isStopping = true;
@@ -97,7 +103,9 @@ final class HeartbeatSender {
                             load.hasDiskShortage(),
                             load.isDiskFull(),
                             load.isDiskHung(),
-                            node.links().listUnreachableNodes()),
+                            node.links().listUnreachableNodes(0),
+                            node.links()
+                                .listUnreachableNodes(config.control().replacementTimeoutMillis())),
                         replicas)),
         this::sendReport,
         loop::halt);

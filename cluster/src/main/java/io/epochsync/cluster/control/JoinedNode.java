@@ -235,6 +235,10 @@ public final class JoinedNode {
     if (cache.getDiskId() != StateCache.NO_DISK_ID && !isWaiting) {
       cache.finishBootstrap();
     }
+    readiness.setIsolated(
+        voters.voterCount() == 0
+            ? !heartbeats.hasPeerContact() && heartbeats.isCutOff()
+            : voters.waitReasons().size() == voters.voterCount() && heartbeats.isCutOff());
     if (cache.getState().getNode(config.nodeId()).mode() == ClusterStatus.NodeMode.REMOVED) {
       readiness.reportWaiting(
           "node " + config.nodeId() + " was removed from the cluster; stop it, or add it again");

@@ -84,7 +84,8 @@ final class JoinedShard {
             context.runtime().stores(),
             context.cache().getErasureRecord(),
             lossReporter,
-            markers);
+            markers,
+            context.readiness());
     dataPlane = context.dataPlaneFactory().createDataPlane(host, view);
   }
 

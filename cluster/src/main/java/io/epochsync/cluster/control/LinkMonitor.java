@@ -27,9 +27,12 @@ final class LinkMonitor {
   private final StateCache cache;
 
   /** The consecutive failures of each node whose last probe has failed. */
-  private final Map<Integer, Integer> failureCounts = new TreeMap<>();
+  private final Map<Integer, FailedProbes> failuresByNode = new TreeMap<>();
 
+  private int peerCount;
   private long nextProbeMillis = Long.MIN_VALUE;
+
+  private record FailedProbes(int count, long firstMillis) {}
 
   LinkMonitor(EventLoop loop, PeerRpc rpc, StateCache cache) {
     this.loop = loop;
@@ -37,11 +40,21 @@ final class LinkMonitor {
     this.cache = cache;
   }
 
-  List<Integer> listUnreachableNodes() {
-    return failureCounts.entrySet().stream()
-        .filter(entry -> entry.getValue() >= MIN_FAILURE_COUNT)
+  /** Returns the peers that have failed several probes, and all for {@code minDurationMillis}. */
+  List<Integer> listUnreachableNodes(long minDurationMillis) {
+    long limitMillis = loop.getMonotonicMillis() - minDurationMillis;
+    return failuresByNode.entrySet().stream()
+        .filter(
+            entry ->
+                entry.getValue().count() >= MIN_FAILURE_COUNT
+                    && entry.getValue().firstMillis() <= limitMillis)
         .map(Map.Entry::getKey)
         .toList();
+  }
+
+  /** Returns whether there are peers, and the last probe of each has failed. */
+  boolean hasEveryPeerFailed() {
+    return peerCount > 0 && failuresByNode.size() >= peerCount;
   }
 
   /**
@@ -52,14 +65,15 @@ final class LinkMonitor {
       return;
     }
     nextProbeMillis = loop.getMonotonicMillis() + PROBE_INTERVAL_MILLIS;
-    failureCounts
+    failuresByNode
         .keySet()
         .removeIf(node -> cache.getState().getNode(node).mode() == ClusterStatus.NodeMode.REMOVED);
-    Set<Integer> peers = new TreeSet<>(failureCounts.keySet());
+    Set<Integer> peers = new TreeSet<>(failuresByNode.keySet());
     cache.getState().getPlacements().stream()
         .filter(placement -> placement.findMember(cache.getLocalNode()) != null)
         .forEach(placement -> peers.addAll(placement.getHostedNodes()));
     peers.remove(cache.getLocalNode());
+    peerCount = peers.size();
     for (int peer : peers) {
       Futures.onComplete(
           loop,
@@ -69,8 +83,15 @@ final class LinkMonitor {
               RpcTypes.CHECK_RUNNING,
               new byte[0],
               PROBE_TIMEOUT_MILLIS),
-          _ -> failureCounts.remove(peer),
-          _ -> failureCounts.merge(peer, 1, Integer::sum));
+          _ -> failuresByNode.remove(peer),
+          _ -> recordFailure(peer));
     }
+  }
+
+  private void recordFailure(int peer) {
+    failuresByNode.merge(
+        peer,
+        new FailedProbes(1, loop.getMonotonicMillis()),
+        (previous, _) -> new FailedProbes(previous.count() + 1, previous.firstMillis()));
   }
 }

@@ -21,6 +21,7 @@ public final class ReadinessMonitor {
   private final EventLoop loop;
   private final int localNode;
   private volatile Readiness readiness = Readiness.createWaiting("the node is starting");
+  private volatile boolean isIsolated;
   private long nextLogMillis;
   private long startupDeadlineMillis = Long.MAX_VALUE;
 
@@ -32,6 +33,15 @@ public final class ReadinessMonitor {
 
   public Readiness getReadiness() {
     return readiness;
+  }
+
+  /** See {@link io.epochsync.cluster.spi.ClusterView#isIsolated}. */
+  public boolean isIsolated() {
+    return isIsolated;
+  }
+
+  void setIsolated(boolean isIsolated) {
+    this.isIsolated = isIsolated;
   }
 
   public void reportWaiting(String reason) {

@@ -12,11 +12,13 @@ import io.epochsync.cluster.control.state.ReplicaReport;
 import io.epochsync.consensus.LevelRange;
 import io.epochsync.consensus.Member;
 import io.epochsync.consensus.RaftHost;
+import io.epochsync.core.model.Lists;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -44,10 +46,36 @@ record StatusBuilder(ClusterState state, Observation observation, List<Integer> 
         state.getFeatureLevel(),
         state.getHistory().formatId(),
         state.getHistory().isClosed(),
-        listZoneWarnings(),
+        Lists.union(listUrlWarnings(), listZoneWarnings()),
         buildNodes(partitions),
         buildGroup(state.getPlacement(RaftHost.CONTROLLER_GROUP)),
         partitions);
+  }
+
+  /** Reports the running nodes that share a URL. A node may take over that of a stopped one. */
+  private List<String> listUrlWarnings() {
+    Map<String, List<Integer>> nodesByUrl = new TreeMap<>();
+    for (NodeRecord node : state.getNodes()) {
+      if (observation.isUp(node.getId())) {
+        nodesByUrl
+            .computeIfAbsent(normalizeUrl(node.descriptor().clientUrl()), _ -> new ArrayList<>())
+            .add(node.getId());
+      }
+    }
+    return nodesByUrl.entrySet().stream()
+        .filter(entry -> entry.getValue().size() > 1)
+        .map(
+            entry ->
+                "nodes "
+                    + entry.getValue()
+                    + " have the same client.advertisedUrl "
+                    + entry.getKey()
+                    + ", so tablets cannot choose a replica; give each a URL that reaches only it")
+        .toList();
+  }
+
+  private static String normalizeUrl(String url) {
+    return url.toLowerCase(Locale.ROOT).replaceFirst("^(http://.*):80$|^(https://.*):443$", "$1$2");
   }
 
   /** Reports the partitions whose replicas are in fewer zones than the nodes permit. */

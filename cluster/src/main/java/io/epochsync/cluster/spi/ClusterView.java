@@ -20,6 +20,12 @@ import org.jspecify.annotations.Nullable;
 public interface ClusterView {
   int getLocalNode();
 
+  /**
+   * Returns whether none of this node's voters serves and the controller or all its peers are
+   * silent, so that a request is better refused than retried.
+   */
+  boolean isIsolated();
+
   /** Returns the seed of hashes and cursors: the cluster's ID, or that of the restored cluster. */
   long getDataId();
 

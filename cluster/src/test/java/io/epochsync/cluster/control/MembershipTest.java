@@ -73,6 +73,24 @@ class MembershipTest {
   }
 
   @Test
+  void statusWarnsWhileTwoRunningNodesShareAUrl() {
+    cluster.setClientUrl(3, "https://sync.example.org");
+    cluster.setClientUrl(4, "https://SYNC.example.org:443");
+    cluster.addNode(3, "zone-0", true).startProcess(false);
+    TestNode second = cluster.addNode(4, "zone-0", true);
+    second.startProcess(false);
+
+    cluster.waitForStatus(status -> status.nodes().size() == 5 && !status.warnings().isEmpty());
+
+    assertThat(cluster.assertFullyReplicated().warnings())
+        .singleElement()
+        .asString()
+        .startsWith("nodes [3, 4] have the same client.advertisedUrl https://sync.example.org,");
+    second.getMachine().killProcess();
+    cluster.waitForStatus(status -> status.warnings().isEmpty());
+  }
+
+  @Test
   void everyFounderCanBeReplaced() {
     IntStream.range(0, 3).forEach(_ -> cluster.startNewNode(true));
     cluster.waitUntilSettled();

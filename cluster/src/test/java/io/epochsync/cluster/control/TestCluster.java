@@ -12,7 +12,9 @@ import io.epochsync.consensus.RaftGroup;
 import io.epochsync.consensus.simulated.Scheduler;
 import io.epochsync.consensus.simulated.SimulatedNetwork;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -33,6 +35,7 @@ final class TestCluster {
   private final List<String> seeds;
   private final int replicationFactor;
   private final long[] acknowledgedCounts;
+  private final Map<Integer, String> clientUrlsByNode = new HashMap<>();
   private boolean isWriting;
 
   /** Creates the seed nodes without starting them. Node N is in zone N modulo {@code zoneCount}. */
@@ -87,6 +90,11 @@ final class TestCluster {
     return nodes.getLast();
   }
 
+  /** Sets the URL of a node that is added later. */
+  void setClientUrl(int nodeId, String url) {
+    clientUrlsByNode.put(nodeId, url);
+  }
+
   private ClusterNodeConfig createConfig(
       int nodeId,
       String address,
@@ -97,7 +105,7 @@ final class TestCluster {
     return new ClusterNodeConfig(
         nodeId,
         address,
-        "http://" + address,
+        clientUrlsByNode.getOrDefault(nodeId, "http://" + address),
         zone,
         isSpare,
         nodeSeeds,

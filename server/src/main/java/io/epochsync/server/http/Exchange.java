@@ -116,6 +116,8 @@ final class Exchange {
 
   void sendResponse(Response response) {
     isResponseStarted = true;
+    // A client that is still sending would get a reset instead of the response.
+    isKeepAlive &= !(response.closesConnection() && isRequestComplete);
     byte[] content = response.body().get();
     byte[] head =
         startResponse(

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.epochsync.cluster.api.AdminService;
 import io.epochsync.cluster.api.ApiCalls;
 import io.epochsync.protocol.ApiException;
+import io.epochsync.protocol.ErrorCode;
 import io.epochsync.server.json.Documents;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -13,10 +14,20 @@ import java.util.function.Supplier;
  *
  * @param headers further header lines, each ending in CRLF
  * @param body called once, on an I/O thread, so that the state thread encodes nothing
+ * @param closesConnection whether a client behind a load balancer should try another node
  */
-public record Response(int status, String contentType, String headers, Supplier<byte[]> body) {
+public record Response(
+    int status,
+    String contentType,
+    String headers,
+    Supplier<byte[]> body,
+    boolean closesConnection) {
   public static final String JSON = "application/json";
   public static final String PROBLEM_JSON = "application/problem+json";
+
+  public Response(int status, String contentType, String headers, Supplier<byte[]> body) {
+    this(status, contentType, headers, body, false);
+  }
 
   /** Returns status 200 with the JSON text that {@code encoder} supplies. */
   public static Response createJson(Supplier<byte[]> encoder) {
@@ -43,7 +54,8 @@ public record Response(int status, String contentType, String headers, Supplier<
   }
 
   Response withHeader(String name, String value) {
-    return new Response(status, contentType, headers + name + ": " + value + "\r\n", body);
+    return new Response(
+        status, contentType, headers + name + ": " + value + "\r\n", body, closesConnection);
   }
 
   /** Returns the problem response for {@code failure}, and logs it unless it is a refusal. */
@@ -57,6 +69,11 @@ public record Response(int status, String contentType, String headers, Supplier<
           case 503 -> "retry-after: " + error.getRetryAfterSeconds() + "\r\n";
           default -> "";
         };
-    return new Response(status, PROBLEM_JSON, headers, () -> Documents.encodeProblem(error));
+    return new Response(
+        status,
+        PROBLEM_JSON,
+        headers,
+        () -> Documents.encodeProblem(error),
+        error.getCode() == ErrorCode.UNAVAILABLE);
   }
 }

@@ -11,7 +11,8 @@ import { renderAlert, renderBadge, renderTable, updatePage } from './view.js';
  *   waitingFor?: string | null}} Replica
  * @typedef {{id: number, leader: number, teamCount: number, replicas: Replica[]}} Group
  * @typedef {{clusterId: string, isCurrent: boolean, isSettled: boolean, isClosed: boolean,
- *   teamCount: number, nodes: ClusterNode[], controller: Group, partitions: Group[]}} ClusterStatus
+ *   teamCount: number, warnings: string[], nodes: ClusterNode[], controller: Group,
+ *   partitions: Group[]}} ClusterStatus
  */
 
 /** The nodes, the condition of each partition, and the replicas of the selected one. */
@@ -93,7 +94,8 @@ export class ClusterPanel {
 }
 
 /** @param {ClusterStatus} status */
-function renderSummary({ clusterId, isCurrent, isSettled, isClosed, partitions, teamCount }) {
+function renderSummary(status) {
+  const { clusterId, isCurrent, isSettled, isClosed, partitions, teamCount, warnings } = status;
   const settlement = isSettled
     ? renderBadge('success', 'settled')
     : renderBadge('warning', 'not settled');
@@ -102,7 +104,8 @@ function renderSummary({ clusterId, isCurrent, isSettled, isClosed, partitions, 
       ${formatCount(partitions.length, 'partition')}, ${formatCount(teamCount, 'team')}, cluster ID
       ${clusterId}
     </p>
-    ${renderAlert('error', isClosed ? 'The cluster refuses tablets until it is opened after its restore.' : '')}`;
+    ${renderAlert('error', isClosed ? 'The cluster refuses tablets until it is opened after its restore.' : '')}
+    ${warnings.map((warning) => renderAlert('warning', warning))}`;
 }
 
 /**

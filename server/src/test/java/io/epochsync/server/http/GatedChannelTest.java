@@ -191,6 +191,22 @@ class GatedChannelTest {
   }
 
   @Test
+  void unavailableNodeClosesTheConnection() throws Exception {
+    openStream().fail(new ApiException(ErrorCode.UNAVAILABLE, "no leader"));
+
+    assertThat(reader.readReply().head()).contains("connection: close");
+    assertThat(reader.countBytesUntilClosed()).isZero();
+  }
+
+  @Test
+  void overloadedNodeKeepsTheConnection() throws Exception {
+    openStream().fail(ApiException.createOverload("the queue is full", 0));
+
+    assertThat(reader.readReply().head()).doesNotContain("connection: close");
+    assertThat(reader.requestEcho("text").getStatus()).isEqualTo(200);
+  }
+
+  @Test
   void abortWithdrawsAPageThatIsStillBeingEncoded() throws Exception {
     ResponseChannel channel = server.openChannel(reader, "application/json");
     CompletableFuture<Boolean> workerRelease = server.blockWorker();

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.epochsync.cluster.control.replica.ReplicaStorage;
+import io.epochsync.cluster.control.rpc.ControllerClient;
 import io.epochsync.cluster.control.rpc.ControllerRequest;
 import io.epochsync.cluster.control.rpc.ControllerResponse;
 import io.epochsync.cluster.control.state.StateCache;
@@ -12,6 +13,7 @@ import io.epochsync.cluster.runtime.RpcTypes;
 import io.epochsync.cluster.spi.DataPlane;
 import io.epochsync.consensus.PeerRpc;
 import io.epochsync.consensus.RaftGroup;
+import io.epochsync.consensus.RaftHost;
 import io.epochsync.consensus.ReplicatedStateMachine;
 import io.epochsync.consensus.runtime.Disk;
 import io.epochsync.consensus.runtime.EventLoop;
@@ -29,6 +31,7 @@ public final class ControllerHost implements ReplicaStorage {
   private static final String FILE_NAME = "controller-state";
 
   private final EventLoop loop;
+  private final PeerRpc rpc;
   private final ControlConfig config;
   private final StateCache cache;
   private final StateFile file;
@@ -41,9 +44,9 @@ public final class ControllerHost implements ReplicaStorage {
     this.config = config;
     this.cache = cache;
     file = new StateFile(loop, disk, FILE_NAME);
+    this.rpc = rpc;
     rpc.registerHandler(
-        RpcTypes.CONTROLLER,
-        (_, request) -> handleRequest(request).thenApply(ControllerResponse::encode));
+        RpcTypes.CONTROLLER, (_, request) -> handleRequest(ControllerRequest.decode(request)));
   }
 
   @Override
@@ -71,15 +74,24 @@ public final class ControllerHost implements ReplicaStorage {
     return file.close();
   }
 
-  private CompletableFuture<ControllerResponse> handleRequest(byte[] request) {
-    if (leader == null) {
-      return completedFuture(
-          new ControllerResponse.Redirect(
-              group == null ? RaftGroup.NO_LEADER : group.getLeaderNode()));
+  private CompletableFuture<byte[]> handleRequest(ControllerRequest request) {
+    if (leader != null) {
+      return leader.handleRequest(request).thenApply(ControllerResponse::encode);
     }
-    return completedFuture(request)
-        .thenApply(ControllerRequest::decode)
-        .thenCompose(leader::handleRequest);
+    int leaderNode = group == null ? RaftGroup.NO_LEADER : group.getLeaderNode();
+    if (!request.unreachableNodes().contains(leaderNode)) {
+      return completedFuture(new ControllerResponse.Redirect(leaderNode).encode());
+    }
+    return rpc.call(
+            leaderNode,
+            RaftHost.CONTROLLER_GROUP,
+            RpcTypes.CONTROLLER,
+            request.createRelayedRequest().encode(),
+            ControllerClient.RELAY_TIMEOUT_MILLIS)
+        .<ControllerResponse>thenApply(
+            response -> new ControllerResponse.Relayed(leaderNode, response))
+        .exceptionally(_ -> new ControllerResponse.Redirect(RaftGroup.NO_LEADER))
+        .thenApply(ControllerResponse::encode);
   }
 
   private void stopLeader() {

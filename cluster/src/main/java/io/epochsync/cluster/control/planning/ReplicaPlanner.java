@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Plans one round of replica moves. In order of priority it advances or cancels the moves under
- * way, evacuates nodes that are dead or not active, and improves zone spread and replica counts.
+ * way, evacuates nodes that are dead or not active, bypasses cut links, and improves zone spread
+ * and replica counts.
  *
  * <p>Every optional move lowers the {@linkplain ReplicaDistribution#computeCost cost} of its
  * replica, so the moves end. A move counts against the limits of its destination and of the group's
@@ -93,7 +94,7 @@ public final class ReplicaPlanner {
     List<Placement> stablePlacements = new ArrayList<>();
     // The controller comes first, because every other repair depends on it.
     for (Placement placement : List.copyOf(state.getPlacements()).reversed()) {
-      if (!placement.isMoving() && !evacuateVoter(placement)) {
+      if (!placement.isMoving() && !evacuateVoter(placement) && !bypassCutLink(placement)) {
         stablePlacements.add(placement);
       }
     }
@@ -159,6 +160,34 @@ public final class ReplicaPlanner {
       boolean allowsBlocked = findLowestCost(placement, otherNodes, false) == Long.MAX_VALUE;
       startMove(
           placement, source, findLowestCost(placement, otherNodes, allowsBlocked), allowsBlocked);
+    }
+    return true;
+  }
+
+  /**
+   * Returns whether a voter of {@code placement} can move, because it has not reached another for
+   * the replacement timeout. The leader stays, because it may be the only current one of the two.
+   */
+  private boolean bypassCutLink(Placement placement) {
+    int leader = observation.getLeaderNode(placement.group());
+    int source =
+        placement.voters().stream()
+            .map(Member::node)
+            .filter(node -> node != leader && observation.hasPersistentCut(placement, node))
+            .max(
+                Comparator.comparingLong(
+                    node -> distribution.computeCost(node, getOtherNodes(placement, node))))
+            .orElse(NO_NODE);
+    long cost =
+        source == NO_NODE
+            ? Long.MAX_VALUE
+            : findLowestCost(placement, getOtherNodes(placement, source), false);
+    if (cost == Long.MAX_VALUE) {
+      return false;
+    }
+    hasConverged = false;
+    if (canSend(placement)) {
+      startMove(placement, source, cost, false);
     }
     return true;
   }

@@ -1,5 +1,6 @@
 package io.epochsync.cluster.control.replica;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.epochsync.cluster.control.state.Placement;
@@ -110,12 +111,15 @@ final class RunningReplica {
 
   /** Returns the nodes that can take over leadership now. It is empty unless this replica leads. */
   List<Integer> getSuccessorNodes() {
-    return getSuccessorNodes(raft.getStatus());
+    return getSuccessorNodes(raft.getStatus(), true);
   }
 
-  private static List<Integer> getSuccessorNodes(ReplicaStatus status) {
+  private static List<Integer> getSuccessorNodes(ReplicaStatus status, boolean includesSlowDisks) {
     return status.voters().stream()
         .filter(voter -> MembershipStep.isCaughtUp(status, voter))
+        .filter(
+            voter ->
+                includesSlowDisks || !requireNonNull(status.followers().get(voter)).hasSlowDisk())
         .map(Member::node)
         .toList();
   }
@@ -127,7 +131,7 @@ final class RunningReplica {
             ? new ReplicaReport.Leadership(
                 status.term(),
                 MembershipStep.hasReached(status, placement) ? placement.revision() : -1,
-                getSuccessorNodes(status))
+                getSuccessorNodes(status, false))
             : null;
     return new ReplicaReport(
         placement.group(),

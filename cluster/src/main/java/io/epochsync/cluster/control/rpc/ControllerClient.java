@@ -23,13 +23,16 @@ import io.epochsync.protocol.ErrorCode;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 
 /**
  * Finds the controller's leader and sends requests to it. Each success updates the node's {@link
  * StateCache} before its future completes. Futures fail with {@link UnavailableException}, or with
- * {@link ApiException} for a refusal. Runs on the event loop.
+ * {@link ApiException} for a refusal. While only the link to the leader is cut, a follower relays
+ * the requests. Runs on the event loop.
  */
 public final class ControllerClient {
   /** The controller's view of the cluster. */
@@ -43,6 +46,9 @@ public final class ControllerClient {
 
   private static final long ATTEMPT_TIMEOUT_MILLIS = 1_500;
 
+  /** A relay gives up before its caller, which would otherwise count it as unreachable. */
+  public static final long RELAY_TIMEOUT_MILLIS = ATTEMPT_TIMEOUT_MILLIS - 100;
+
   /** Longer than an election, so that callers do not notice a change of leader. */
   static final long CALL_TIMEOUT_MILLIS = 5_000;
 
@@ -52,13 +58,28 @@ public final class ControllerClient {
   private final EventLoop loop;
   private final PeerRpc rpc;
   private final StateCache cache;
+
+  /** The nodes that have failed a request since the leader last answered directly. */
+  private final Set<Integer> unreachableNodes = new TreeSet<>();
+
+  /** The leader, or the follower that relays to it. */
   private int leaderNode = RaftGroup.NO_LEADER;
+
+  private int lastFailedNode = RaftGroup.NO_LEADER;
   private int memberIndex;
+  private long responseMillis;
+  private boolean isProbing;
 
   public ControllerClient(EventLoop loop, PeerRpc rpc, StateCache cache) {
     this.loop = loop;
     this.rpc = rpc;
     this.cache = cache;
+    responseMillis = loop.getMonotonicMillis();
+  }
+
+  /** Returns the time since a request last succeeded, or since this client was created. */
+  public long getSilenceMillis() {
+    return loop.getMonotonicMillis() - responseMillis;
   }
 
   /** Sends {@code report} once, because a repeated report would be out of date. */
@@ -158,7 +179,12 @@ public final class ControllerClient {
   private void attemptCall(Call call) {
     int node = chooseNode();
     byte[] request =
-        new ControllerRequest(call.type(), cache.getState().getVersion(), call.body()).encode();
+        new ControllerRequest(
+                call.type(),
+                cache.getState().getVersion(),
+                List.copyOf(unreachableNodes),
+                call.body())
+            .encode();
     Futures.continueOnLoop(
         loop,
         rpc.call(
@@ -168,8 +194,38 @@ public final class ControllerClient {
                 request,
                 ATTEMPT_TIMEOUT_MILLIS)
             .thenApply(ControllerResponse::decode),
-        response -> handleResponse(call, node, response),
-        _ -> retryCall(call, node, RaftGroup.NO_LEADER));
+        response -> {
+          if (response instanceof ControllerResponse.Success) {
+            unreachableNodes.clear();
+          }
+          handleResponse(call, node, response);
+        },
+        _ -> {
+          unreachableNodes.add(node);
+          retryCall(call, node, RaftGroup.NO_LEADER);
+        });
+  }
+
+  /** Ends the relaying once {@code node} answers directly. */
+  private void probeLeader(int node) {
+    if (isProbing) {
+      return;
+    }
+    isProbing = true;
+    rpc.call(
+            node,
+            RaftHost.CONTROLLER_GROUP,
+            RpcTypes.CHECK_RUNNING,
+            new byte[0],
+            ATTEMPT_TIMEOUT_MILLIS)
+        .whenComplete(
+            (_, failure) -> {
+              isProbing = false;
+              if (failure == null) {
+                unreachableNodes.remove(node);
+                leaderNode = node;
+              }
+            });
   }
 
   private int chooseNode() {
@@ -177,7 +233,9 @@ public final class ControllerClient {
       return leaderNode;
     }
     List<Integer> nodes = getControllerNodes();
-    return nodes.get(Math.floorMod(memberIndex++, nodes.size()));
+    int node = nodes.get(Math.floorMod(memberIndex++, nodes.size()));
+    // Another timeout at the node that has just failed would let this node count as down.
+    return node == lastFailedNode ? nodes.get(Math.floorMod(memberIndex++, nodes.size())) : node;
   }
 
   private List<Integer> getControllerNodes() {
@@ -188,12 +246,17 @@ public final class ControllerClient {
     switch (response) {
       case ControllerResponse.Success(byte[] changes, long version, long digest, byte[] body) -> {
         leaderNode = node;
+        responseMillis = loop.getMonotonicMillis();
         cache.applyChanges(changes);
         if (cache.getState().getVersion() == version && cache.getState().getDigest() != digest) {
           cache.haltOnDivergence();
         } else {
           call.result().complete(new ByteReader(body));
         }
+      }
+      case ControllerResponse.Relayed(int actualLeader, byte[] relayed) -> {
+        probeLeader(actualLeader);
+        handleResponse(call, node, ControllerResponse.decode(relayed));
       }
       case ControllerResponse.Rollback _ -> cache.haltOnDivergence();
       case ControllerResponse.Refusal(ErrorCode code, String detail) ->
@@ -203,6 +266,7 @@ public final class ControllerClient {
   }
 
   private void retryCall(Call call, int failedNode, int suggestedNode) {
+    lastFailedNode = failedNode;
     if (leaderNode == failedNode || leaderNode == RaftGroup.NO_LEADER) {
       leaderNode = suggestedNode;
     }

@@ -7,14 +7,18 @@ import io.epochsync.cluster.control.state.StateCache;
 import io.epochsync.protocol.ByteReader;
 import io.epochsync.protocol.ByteWriter;
 import io.epochsync.protocol.Tag;
+import java.util.List;
 
 /**
  * A request to the controller's leader. Every request can be repeated.
  *
  * @param knownVersion the version of the sender's {@link StateCache}
+ * @param unreachableNodes those that have failed the sender. A follower of one of them relays the
+ *     request, because only their link may be cut.
  */
-public record ControllerRequest(Type type, long knownVersion, byte[] body) {
-  private static final int FORMAT_VERSION = 1;
+public record ControllerRequest(
+    Type type, long knownVersion, List<Integer> unreachableNodes, byte[] body) {
+  private static final int FORMAT_VERSION = 2;
 
   /** The ordinals are part of the format, so new types go last. */
   public enum Type {
@@ -66,7 +70,15 @@ public record ControllerRequest(Type type, long knownVersion, byte[] body) {
     ByteReader reader = new ByteReader(bytes);
     reader.readFormatVersion("the controller request", FORMAT_VERSION);
     return new ControllerRequest(
-        reader.readEnum(Type.values()), reader.readVarint(), reader.readBytes());
+        reader.readEnum(Type.values()),
+        reader.readVarint(),
+        reader.readList(ByteReader::readVarintAsInt),
+        reader.readBytes());
+  }
+
+  /** Returns the request that a follower relays, which is not relayed again. */
+  public ControllerRequest createRelayedRequest() {
+    return new ControllerRequest(type, knownVersion, List.of(), body);
   }
 
   public byte[] encode() {
@@ -74,6 +86,7 @@ public record ControllerRequest(Type type, long knownVersion, byte[] body) {
         .writeByte(FORMAT_VERSION)
         .writeEnum(type)
         .writeVarint(knownVersion)
+        .writeList(unreachableNodes, (node, writer) -> writer.writeVarint(node))
         .writeBytes(body)
         .toByteArray();
   }

@@ -23,6 +23,9 @@ public sealed interface ControllerResponse {
   /** The sender's cache is ahead of a confirmed leader, so the controller has lost changes. */
   record Rollback() implements ControllerResponse {}
 
+  /** The receiver has relayed the request, and {@code leaderNode} has sent {@code response}. */
+  record Relayed(int leaderNode, byte[] response) implements ControllerResponse {}
+
   /** The ordinals are part of the format, so new types go last. */
   enum Type {
     @Tag(0)
@@ -32,7 +35,9 @@ public sealed interface ControllerResponse {
     @Tag(2)
     REDIRECT,
     @Tag(3)
-    ROLLBACK
+    ROLLBACK,
+    @Tag(4)
+    RELAYED
   }
 
   static ControllerResponse decode(byte[] bytes) {
@@ -41,6 +46,7 @@ public sealed interface ControllerResponse {
       case SUCCESS ->
           new Success(
               reader.readBytes(), reader.readVarint(), reader.readLong(), reader.readBytes());
+      case RELAYED -> new Relayed(reader.readVarintAsInt(), reader.readBytes());
       case ROLLBACK -> new Rollback();
       case REFUSAL -> new Refusal(ErrorCode.valueOf(reader.readString()), reader.readString());
       case REDIRECT -> new Redirect((int) reader.readSignedVarint());
@@ -57,6 +63,8 @@ public sealed interface ControllerResponse {
               .writeVarint(version)
               .writeLong(digest)
               .writeBytes(body);
+      case Relayed(int leaderNode, byte[] response) ->
+          writer.writeEnum(Type.RELAYED).writeVarint(leaderNode).writeBytes(response);
       case Rollback _ -> writer.writeEnum(Type.ROLLBACK);
       case Refusal(ErrorCode code, String detail) ->
           writer.writeEnum(Type.REFUSAL).writeString(code.name()).writeString(detail);

@@ -10,13 +10,15 @@ import java.util.List;
  * @param isDiskFull whether its log takes only the entries that cannot commit without it
  * @param isDiskHung whether the disk of its log or of its store does not respond
  * @param unreachableNodes the peers that have not answered it for several seconds
+ * @param longUnreachableNodes those of them that have not answered it for the replacement timeout
  */
 public record NodeFaults(
     boolean hasDiskShortage,
     boolean isDiskFull,
     boolean isDiskHung,
-    List<Integer> unreachableNodes) {
-  public static final NodeFaults NONE = new NodeFaults(false, false, false, List.of());
+    List<Integer> unreachableNodes,
+    List<Integer> longUnreachableNodes) {
+  public static final NodeFaults NONE = new NodeFaults(false, false, false, List.of(), List.of());
 
   static final RecordCodec<NodeFaults> CODEC = RecordCodec.of(NodeFaults.class);
 

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** What the latest heartbeats say about nodes and replicas, at one instant. Immutable. */
@@ -105,12 +106,22 @@ public final class Observation {
    * Both must report it, because one report can be from before the other node's restart.
    */
   public boolean hasCutLink(Placement placement, int node) {
-    List<Integer> unreachableNodes = getNode(node).faults().unreachableNodes();
-    return !unreachableNodes.isEmpty()
+    return isMutuallyListed(placement, node, NodeFaults::unreachableNodes);
+  }
+
+  /** As {@link #hasCutLink}, for a cut that has lasted for the replacement timeout. */
+  public boolean hasPersistentCut(Placement placement, int node) {
+    return isMutuallyListed(placement, node, NodeFaults::longUnreachableNodes);
+  }
+
+  private boolean isMutuallyListed(
+      Placement placement, int node, Function<NodeFaults, List<Integer>> listPeers) {
+    List<Integer> peers = listPeers.apply(getNode(node).faults());
+    return !peers.isEmpty()
         && placement.voters().stream()
             .map(Member::node)
-            .filter(unreachableNodes::contains)
-            .anyMatch(voter -> getNode(voter).faults().unreachableNodes().contains(node));
+            .filter(peers::contains)
+            .anyMatch(voter -> listPeers.apply(getNode(voter).faults()).contains(node));
   }
 
   /** Returns whether a new replica of {@code placement} on {@code node} may never catch up. */

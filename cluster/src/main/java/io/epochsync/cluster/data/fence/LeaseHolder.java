@@ -1,6 +1,7 @@
 package io.epochsync.cluster.data.fence;
 
 import io.epochsync.cluster.data.admission.DataPlaneConfig;
+import io.epochsync.consensus.UnavailableException;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
 import java.util.concurrent.CompletableFuture;
@@ -12,6 +13,11 @@ import org.jspecify.annotations.Nullable;
  * share the next one. Owned by the event loop.
  */
 public final class LeaseHolder {
+  /**
+   * An election or a pause delays one lease. More in a row mean that the replica cannot keep up.
+   */
+  private static final int MAX_LATE_LEASE_COUNT = 2;
+
   private final EventLoop loop;
   private final DataPlaneConfig config;
   private final Supplier<CompletableFuture<Long>> leaseRequester;
@@ -19,6 +25,7 @@ public final class LeaseHolder {
   private volatile Lease lease = Lease.NONE;
   private @Nullable CompletableFuture<Lease> nextRequest;
   private boolean isRequesting;
+  private int lateLeaseCount;
 
   /** {@code leaseRequester} asks the leader for a lease, and returns the index to apply first. */
   public LeaseHolder(
@@ -39,6 +46,8 @@ public final class LeaseHolder {
 
   /**
    * Completes with a new lease when the replica has applied all that was committed before the call.
+   * It fails if several leases in a row were used up by then, so a caller may repeat it until the
+   * gate opens.
    */
   public CompletableFuture<Lease> acquire() {
     CompletableFuture<Lease> request = nextRequest;
@@ -91,7 +100,7 @@ public final class LeaseHolder {
         _ -> {
           lease = requested;
           sendNextRequest();
-          request.complete(requested);
+          finishRequest(request, requested);
         },
         failure -> {
           // The next request's callers have waited through the same outage.
@@ -103,5 +112,19 @@ public final class LeaseHolder {
             next.completeExceptionally(failure);
           }
         });
+  }
+
+  private void finishRequest(CompletableFuture<Lease> request, Lease granted) {
+    boolean isLate = granted.getRemainingMillis(loop) <= SendGate.RESERVED_LEASE_MILLIS;
+    lateLeaseCount = isLate ? lateLeaseCount + 1 : 0;
+    if (lateLeaseCount > MAX_LATE_LEASE_COUNT) {
+      request.completeExceptionally(
+          new UnavailableException(
+              "this replica's last "
+                  + lateLeaseCount
+                  + " leases expired before it had applied its leader's entries"));
+    } else {
+      request.complete(granted);
+    }
   }
 }

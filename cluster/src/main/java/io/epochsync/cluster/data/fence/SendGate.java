@@ -30,7 +30,7 @@ public final class SendGate {
   private static final long LEASE_CHECK_MILLIS = 100;
 
   /** The rest of a lease that is kept for aborting its transmissions. */
-  private static final long RESERVED_LEASE_MILLIS = DRAIN_MILLIS + LEASE_CHECK_MILLIS;
+  static final long RESERVED_LEASE_MILLIS = DRAIN_MILLIS + LEASE_CHECK_MILLIS;
 
   public final AdministratorCache administrators = new AdministratorCache();
 

@@ -64,6 +64,10 @@ final class LeaderHints {
   /** Records that {@code node} has responded, and has named {@code leader}. */
   void recordResponse(int partition, int node, int leader) {
     failureMillisByNode.remove(node);
+    recordLeader(partition, leader);
+  }
+
+  void recordLeader(int partition, int leader) {
     leaders[partition] = leader;
     responseMillis[partition] = loop.getMonotonicMillis();
   }

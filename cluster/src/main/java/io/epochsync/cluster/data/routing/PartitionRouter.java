@@ -1,5 +1,6 @@
 package io.epochsync.cluster.data.routing;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.epochsync.cluster.api.ApiCalls;
@@ -24,6 +25,7 @@ import io.epochsync.protocol.ByteWriter;
 import io.epochsync.protocol.ErrorCode;
 import io.epochsync.protocol.MalformedDataException;
 import io.epochsync.protocol.Tag;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -33,10 +35,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * Sends requests to the leader of a partition, wherever it is, and retries until the request
  * timeout. A request to a leader on this shard is not serialized. A follower relays a request to a
- * leader that has failed the caller, because only their link may be cut. Owned by the event loop.
+ * leader that has failed the caller, because only their link may be cut.
+ *
+ * <p>A silent attempt is repeated when the leader changes or its timeout ends. Its success still
+ * counts until the request timeout, because the leader may only be slow. Owned by the event loop.
  */
 public final class PartitionRouter implements LeaderCaller {
   private static final long FIRST_ATTEMPT_TIMEOUT_MILLIS = 1_500;
+  private static final long CHECK_INTERVAL_MILLIS = 50;
 
   /**
    * A relay gives up this much earlier than its caller, which would otherwise count it as failed.
@@ -52,6 +58,9 @@ public final class PartitionRouter implements LeaderCaller {
   private final DataPlaneConfig config;
   private final PartitionTable<PartitionReplica> replicas;
   private final LeaderHints hints;
+
+  /** The exchanges that have waited for another node, until the check after their end. */
+  private List<Exchange<?, ?>> watchedExchanges = new ArrayList<>();
 
   /** The order of the constants is part of the peer protocol. */
   private enum Status {
@@ -245,6 +254,15 @@ public final class PartitionRouter implements LeaderCaller {
     return leader == RaftGroup.NO_LEADER ? hints.getLeader(partition) : leader;
   }
 
+  private void checkExchanges() {
+    List<Exchange<?, ?>> exchanges = watchedExchanges;
+    watchedExchanges = new ArrayList<>();
+    exchanges.forEach(Exchange::checkProgress);
+  }
+
+  /** A request that was sent to {@code node} while this shard took {@code knownLeader} to lead. */
+  private record Attempt(int node, int knownLeader, long repeatMillis, int number) {}
+
   /** One request and its attempts. */
   private final class Exchange<Q, R> {
     private final int partition;
@@ -253,7 +271,11 @@ public final class PartitionRouter implements LeaderCaller {
     private final Runnable onUnknownOutcome;
     private final CompletableFuture<R> result = new CompletableFuture<>();
     private final long startMillis = loop.getMonotonicMillis();
+    private final long deadlineMillis = startMillis + config.requestTimeoutMillis();
+    private @Nullable Attempt awaitedAttempt;
     private int attemptCount;
+    private boolean isWatched;
+    private boolean isRunningLocally;
 
     Exchange(
         int partition,
@@ -267,18 +289,76 @@ public final class PartitionRouter implements LeaderCaller {
     }
 
     void attempt() {
-      Futures.onComplete(
-          loop, requestFactory.get(), this::sendRequest, result::completeExceptionally);
+      if (result.isDone()) {
+        return;
+      }
+      CompletableFuture<Q> request = requestFactory.get();
+      if (!request.isDone()) {
+        scheduleCheck();
+      }
+      Futures.onComplete(loop, request, this::sendRequest, result::completeExceptionally);
+    }
+
+    /** A local handler has its own timeouts, and fails when its replica stops leading. */
+    void checkProgress() {
+      isWatched = false;
+      if (result.isDone() || isRunningLocally) {
+        return;
+      }
+      long nowMillis = loop.getMonotonicMillis();
+      Attempt attempt = awaitedAttempt;
+      if (nowMillis >= deadlineMillis || view.isIsolated()) {
+        onUnknownOutcome.run();
+        result.completeExceptionally(createNoLeaderError());
+        return;
+      }
+      scheduleCheck();
+      if (attempt == null) {
+        return;
+      }
+      int knownLeader = getKnownLeader();
+      if (nowMillis >= attempt.repeatMillis()) {
+        failAttempt(attempt, createNoLeaderError());
+      } else if (knownLeader != RaftGroup.NO_LEADER
+          && knownLeader != attempt.knownLeader()
+          && knownLeader != attempt.node()) {
+        awaitedAttempt = null;
+        hints.recordLeader(partition, knownLeader);
+        retryUnknownOutcome(createNoLeaderError());
+      }
+    }
+
+    private void scheduleCheck() {
+      if (!isWatched) {
+        isWatched = true;
+        if (watchedExchanges.isEmpty()) {
+          loop.schedule(CHECK_INTERVAL_MILLIS, PartitionRouter.this::checkExchanges);
+        }
+        watchedExchanges.add(this);
+      }
+    }
+
+    private int getKnownLeader() {
+      PartitionReplica replica = replicas.get(partition);
+      return replica == null ? view.getReplicaNodes(partition).getFirst() : replica.getLeaderNode();
     }
 
     private void sendRequest(Q request) {
+      if (result.isDone()) {
+        return;
+      }
       PartitionReplica replica = replicas.get(partition);
-      if (replica != null && replica.servesCall(call)) {
+      isRunningLocally = replica != null && replica.servesCall(call);
+      if (isRunningLocally) {
         Futures.onComplete(
             loop,
-            call.handler().apply(replica, request),
+            call.handler().apply(requireNonNull(replica), request),
             result::complete,
             this::retryUnknownOutcome);
+        return;
+      }
+      if (view.isIsolated()) {
+        result.completeExceptionally(createNoLeaderError());
         return;
       }
       int leader = guessLeader(partition);
@@ -297,7 +377,8 @@ public final class PartitionRouter implements LeaderCaller {
     }
 
     private void sendTo(int node, Q request) {
-      long timeoutMillis = FIRST_ATTEMPT_TIMEOUT_MILLIS + loop.getMonotonicMillis() - startMillis;
+      long nowMillis = loop.getMonotonicMillis();
+      long timeoutMillis = FIRST_ATTEMPT_TIMEOUT_MILLIS + nowMillis - startMillis;
       ByteWriter writer = startMessage(partition, hints.listFailedNodes(), timeoutMillis);
       call.requestCodec().write(request, writer);
       if (writer.size() > PeerRpc.MAX_RPC_BYTES) {
@@ -305,26 +386,48 @@ public final class PartitionRouter implements LeaderCaller {
         return;
       }
 
+      Attempt attempt =
+          new Attempt(node, getKnownLeader(), nowMillis + timeoutMillis, attemptCount);
+      awaitedAttempt = attempt;
+      scheduleCheck();
       Futures.onComplete(
           loop,
-          rpc.call(node, partition, call.type(), writer.toByteArray(), timeoutMillis),
-          bytes -> receiveResponse(node, bytes),
-          failure -> {
-            hints.recordFailure(node);
-            retryUnknownOutcome(failure);
-          });
+          rpc.call(
+              node,
+              partition,
+              call.type(),
+              writer.toByteArray(),
+              Math.max(1, deadlineMillis - nowMillis)),
+          bytes -> receiveResponse(attempt, bytes),
+          failure -> failAttempt(attempt, failure));
+    }
+
+    private void failAttempt(Attempt attempt, Throwable failure) {
+      if (endAttempt(attempt)) {
+        hints.recordFailure(attempt.node());
+        retryUnknownOutcome(failure);
+      }
+    }
+
+    /** Returns false if {@code attempt} has been repeated, or the exchange has ended. */
+    private boolean endAttempt(Attempt attempt) {
+      if (!attempt.equals(awaitedAttempt) || result.isDone()) {
+        return false;
+      }
+      awaitedAttempt = null;
+      return true;
     }
 
     /** The leader would repeat a response that cannot be decoded, so the call is not retried. */
-    private void receiveResponse(int node, byte[] response) {
+    private void receiveResponse(Attempt attempt, byte[] response) {
       try {
-        handleResponse(node, new ByteReader(response));
+        handleResponse(attempt, new ByteReader(response));
       } catch (MalformedDataException e) {
         onUnknownOutcome.run();
         result.completeExceptionally(
             new UnavailableException(
                 "cannot decode the response of node "
-                    + node
+                    + attempt.node()
                     + " to request type "
                     + call.type()
                     + ": "
@@ -332,8 +435,16 @@ public final class PartitionRouter implements LeaderCaller {
       }
     }
 
-    private void handleResponse(int node, ByteReader reader) {
-      switch (reader.readEnum(STATUSES)) {
+    private void handleResponse(Attempt attempt, ByteReader reader) {
+      Status status = reader.readEnum(STATUSES);
+      if (!endAttempt(attempt)) {
+        if (status == Status.OK && !result.isDone()) {
+          result.complete(call.responseCodec().read(reader));
+        }
+        return;
+      }
+      int node = attempt.node();
+      switch (status) {
         case OK -> {
           hints.recordResponse(partition, node, node);
           result.complete(call.responseCodec().read(reader));
@@ -349,23 +460,31 @@ public final class PartitionRouter implements LeaderCaller {
                 ApiException.createOverload(reader.readString(), 1_000 * reader.readVarint()));
         case NOT_LEADER -> {
           hints.recordResponse(partition, node, (int) reader.readSignedVarint());
-          retry(new UnavailableException("partition " + partition + " has no reachable leader"));
+          retry(createNoLeaderError());
         }
       }
     }
 
     private void retryUnknownOutcome(Throwable failure) {
-      onUnknownOutcome.run();
-      retry(failure);
+      isRunningLocally = false;
+      if (!result.isDone()) {
+        onUnknownOutcome.run();
+        retry(failure);
+      }
     }
 
     private void retry(Throwable failure) {
+      long delayMillis = Backoff.REQUEST.getDelayMillis(attemptCount++);
       if (!(failure instanceof UnavailableException)
-          || loop.getMonotonicMillis() - startMillis >= config.requestTimeoutMillis()) {
+          || loop.getMonotonicMillis() + delayMillis >= deadlineMillis) {
         result.completeExceptionally(failure);
       } else {
-        loop.schedule(Backoff.REQUEST.getDelayMillis(attemptCount++), this::attempt);
+        loop.schedule(delayMillis, this::attempt);
       }
+    }
+
+    private UnavailableException createNoLeaderError() {
+      return new UnavailableException("partition " + partition + " has no reachable leader");
     }
   }
 }

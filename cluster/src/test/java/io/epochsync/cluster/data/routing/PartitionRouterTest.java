@@ -67,7 +67,15 @@ final class PartitionRouterTest {
         createStub(PeerRpc.class, Map.of("call", completedFuture(response))),
         createStub(
             ClusterView.class,
-            Map.of("getPartitionCount", 1, "getLocalNode", 0, "getReplicaNodes", List.of(1))),
+            Map.of(
+                "getPartitionCount",
+                1,
+                "getLocalNode",
+                0,
+                "isIsolated",
+                false,
+                "getReplicaNodes",
+                List.of(1))),
         DataPlaneConfig.createDefault(new MemoryPool(1L << 30, Map.of())),
         new PartitionTable<>());
   }
