@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
@@ -37,6 +38,8 @@ public final class FaultInjector {
   /** Two clocks differ by up to 10.5%, which is within the drift margin of leases. */
   private static final double MAX_CLOCK_DRIFT = 0.05;
 
+  private static final int CPU_PERIOD_MILLIS = 100;
+
   public enum Fault {
     KILL,
     GRACEFUL_STOP,
@@ -49,6 +52,9 @@ public final class FaultInjector {
     FAILED_SYNC,
     FULL_DISK,
     SLOW_JOBS,
+    SLOW_CPU,
+    SLOW_DISK,
+    SLOW_NETWORK,
     PAUSE,
     PARTITION,
     ONE_WAY_PARTITION,
@@ -177,6 +183,16 @@ public final class FaultInjector {
         yield disk::removeSpaceLimit;
       }
       case SLOW_JOBS -> slowJobs(node.getMachine().getLoop());
+      case SLOW_CPU -> throttleProcess(node, random.nextInt(50, CPU_PERIOD_MILLIS));
+      case SLOW_DISK -> {
+        SimulatedEventLoop loop = node.getMachine().getLoop();
+        loop.setSyncDelayMillis(choices.drawLogUniform(100, 4_000));
+        yield () -> loop.setSyncDelayMillis(0);
+      }
+      case SLOW_NETWORK -> {
+        network.setMachineDelay(node.getMachine(), choices.drawLogUniform(10, 1_000));
+        yield () -> network.setMachineDelay(node.getMachine(), 0);
+      }
       case PAUSE -> {
         node.pauseProcess();
         yield node.getMachine().getLoop()::resume;
@@ -250,6 +266,26 @@ public final class FaultInjector {
     for (String segment : choices.selectElements(segments, 1)) {
       disk.flipBit(segment, choices.random().nextInt(disk.readFile(segment).length));
     }
+  }
+
+  /** Stops the process for {@code stoppedMillis} of each period. */
+  private Runnable throttleProcess(SimulatedNode node, int stoppedMillis) {
+    AtomicBoolean isEnded = new AtomicBoolean();
+    runThrottlePeriod(node, stoppedMillis, isEnded);
+    return () -> isEnded.set(true);
+  }
+
+  private void runThrottlePeriod(SimulatedNode node, int stoppedMillis, AtomicBoolean isEnded) {
+    if (isEnded.get()) {
+      return;
+    }
+    SimulatedEventLoop loop = node.getMachine().getLoop();
+    if (!loop.isPaused()) {
+      node.pauseProcess();
+      scheduler.scheduleMillis(stoppedMillis, loop::resume);
+    }
+    scheduler.scheduleMillis(
+        CPU_PERIOD_MILLIS, () -> runThrottlePeriod(node, stoppedMillis, isEnded));
   }
 
   private Runnable slowJobs(SimulatedEventLoop loop) {

@@ -39,6 +39,7 @@ public final class SimulatedNetwork {
   private final SplittableRandom random;
   private final Map<String, SimulatedMachine> machines = new LinkedHashMap<>();
   private final Map<LinkKey, Link> links = new HashMap<>();
+  private final Map<SimulatedMachine, Long> delayMicrosByMachine = new HashMap<>();
   private Conditions conditions = Conditions.RELIABLE;
   private FrameFilter frameFilter = (_, _, _) -> false;
   private int processCount;
@@ -59,6 +60,11 @@ public final class SimulatedNetwork {
 
   public void setConditions(Conditions conditions) {
     this.conditions = conditions;
+  }
+
+  /** Makes the packets from and to {@code machine} take {@code delayMillis} longer. */
+  public void setMachineDelay(SimulatedMachine machine, long delayMillis) {
+    delayMicrosByMachine.put(machine, 1_000 * delayMillis);
   }
 
   public void setFrameFilter(FrameFilter frameFilter) {
@@ -110,7 +116,9 @@ public final class SimulatedNetwork {
         };
     long nowMicros = scheduler.getTimeMicros();
     long latencyMicros =
-        random.nextLong(conditions.latencyMicros / 5, conditions.latencyMicros + 1);
+        random.nextLong(conditions.latencyMicros / 5, conditions.latencyMicros + 1)
+            + delayMicrosByMachine.getOrDefault(source, 0L)
+            + delayMicrosByMachine.getOrDefault(target, 0L);
     link.lastArrivalMicros = Math.max(link.lastArrivalMicros, nowMicros + latencyMicros);
     long delayMicros = link.lastArrivalMicros - nowMicros;
     boolean isDelayed = random.nextDouble() < conditions.delayProbability;
