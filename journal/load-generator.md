@@ -55,6 +55,14 @@ A firewall rule needs privileges, and a fault switch in the server would be test
 the ports of a proxy. On loopback all connections have the same source address, so the proxy finds the connecting node by
 the socket's inode in `/proc`.
 
+The proxy first ran on the generator's virtual threads. Without a majority, the open-loop load piles up calls, and the proxy waited behind them.
+Two of three nodes were isolated for 60 s, under 1,500 writes/s from a generator with one core. Both rows are one run of release 0.4.0, and differ only in the proxy's classes.
+
+| Proxy | After the fault's end |
+| --- | --- |
+| In the generator | One node was never ready again, and no write succeeded in the remaining 180 s. |
+| Its own unpinned process, which reads the socket table once for each connection | All nodes were ready within a second, and the storm ended 11 s later. |
+
 ## Where the generator's time goes
 
 At scale 0.05 without TLS, it used 8.9 CPU-seconds against the servers' 68, and its event loops lagged by 10 ms at p99.

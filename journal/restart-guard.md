@@ -71,6 +71,26 @@ With 3 voters, one answer is never enough, not even the leader's: A and the sile
 leader. After two of three replicas were down together, the group waits for both, or for a declaration
 that one is lost.
 
+## Rejected: a witness of a clean shutdown
+
+If A restarts while C is down, the group waits for C although B never stopped. In the design that was tried, A's last message gives its term and log end
+to one voter, B. B keeps them in memory, confirms them for one probe round, and drops them at any change of the configuration. If A returns with
+exactly that state, B's answer alone releases it. Scripted tests of the Java code passed.
+
+| Spin search | Bounds | Result |
+| --- | --- | --- |
+| The design | 3 3 2 2 1 0 | Exhaustive, no error, 10,340,726 states |
+| Without comparing the state; with a reusable state; with two witnesses | 3 2 2 2 1 0 | Each refuted |
+| The design, with a lost node | 3 2 2 2 1 1 | **Refuted:** `electsOnlyCompleteLogs` |
+| The same, if a lost node is assumed to confirm nothing | 3 2 2 2 1 1 | Exhaustive, no error, 12,065,916 states |
+
+The state is usable once only because every release of A needs B's answer. Declaring B lost ends that. A then restarts and commits with C, while B runs on
+unseen. If A's disk later returns to its state at the shutdown, B confirms it, and the two elect a leader without entries that C still has. That takes
+two of three disks, so it is outside the main promise. Today's guard keeps those entries, however, and a copy of a cleanly stopped node is a likely backup.
+
+A and B cannot tell this history from the harmless one: A has forgotten it, and B never heard of it. An expiry at B, with a longer wait before A
+skips a lost node, would close the gap, but make safety depend on clocks. The guard is unchanged.
+
 ## How `confirm-disk` lost writes and let replicas differ
 
 In 0.1.0, `confirm-disk N` released node N's guards with whatever answers they had, and the log recommended it even on an

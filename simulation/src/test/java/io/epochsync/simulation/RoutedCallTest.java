@@ -43,7 +43,7 @@ final class RoutedCallTest {
 
     CompletableFuture<MutationResult> push = scenario.pushRecord(follower, "p1", "visit");
 
-    assertThat(measureMillis(() -> scenario.awaitResult(push))).isLessThan(3_500);
+    assertThat(measureMillis(() -> scenario.awaitResult(push))).isLessThan(3_000);
     assertThat(push.join().status()).isEqualTo(MutationResult.Status.RETRY);
     long refusalMillis =
         measureMillis(

@@ -66,8 +66,8 @@ final class HeartbeatSender {
 
   /** Returns whether the controller is silent, or all nodes that share a group with this one. */
   boolean isCutOff() {
-    return node.controller().getSilenceMillis() >= config.control().getDownTimeoutMillis()
-        || node.links().hasEveryPeerFailed();
+    return Math.max(node.controller().getSilenceMillis(), node.links().getSilenceMillis())
+        >= config.control().getDownTimeoutMillis();
   }
 
   /** Sends a last heartbeat, so that the controller gives this node no more leaders. */

@@ -29,7 +29,7 @@ final class LinkMonitor {
   /** The consecutive failures of each node whose last probe has failed. */
   private final Map<Integer, FailedProbes> failuresByNode = new TreeMap<>();
 
-  private int peerCount;
+  private long responseMillis;
   private long nextProbeMillis = Long.MIN_VALUE;
 
   private record FailedProbes(int count, long firstMillis) {}
@@ -38,6 +38,7 @@ final class LinkMonitor {
     this.loop = loop;
     this.rpc = rpc;
     this.cache = cache;
+    responseMillis = loop.getMonotonicMillis();
   }
 
   /** Returns the peers that have failed several probes, and all for {@code minDurationMillis}. */
@@ -52,9 +53,9 @@ final class LinkMonitor {
         .toList();
   }
 
-  /** Returns whether there are peers, and the last probe of each has failed. */
-  boolean hasEveryPeerFailed() {
-    return peerCount > 0 && failuresByNode.size() >= peerCount;
+  /** Returns the time since any peer has answered, or since there was none to probe. */
+  long getSilenceMillis() {
+    return loop.getMonotonicMillis() - responseMillis;
   }
 
   /**
@@ -73,7 +74,9 @@ final class LinkMonitor {
         .filter(placement -> placement.findMember(cache.getLocalNode()) != null)
         .forEach(placement -> peers.addAll(placement.getHostedNodes()));
     peers.remove(cache.getLocalNode());
-    peerCount = peers.size();
+    if (peers.isEmpty()) {
+      responseMillis = loop.getMonotonicMillis();
+    }
     for (int peer : peers) {
       Futures.onComplete(
           loop,
@@ -83,7 +86,10 @@ final class LinkMonitor {
               RpcTypes.CHECK_RUNNING,
               new byte[0],
               PROBE_TIMEOUT_MILLIS),
-          _ -> failuresByNode.remove(peer),
+          _ -> {
+            failuresByNode.remove(peer);
+            responseMillis = loop.getMonotonicMillis();
+          },
           _ -> recordFailure(peer));
     }
   }

@@ -91,6 +91,22 @@ class MembershipTest {
   }
 
   @Test
+  void spareReplacesOneEndOfALinkThatStaysCut() {
+    cluster.startNewNode(true);
+    cluster.waitForStatus(status -> status.nodes().size() == 4 && status.isSettled());
+    cluster
+        .getNetwork()
+        .blockLink(cluster.getNode(1).getMachine(), cluster.getNode(2).getMachine());
+
+    cluster.waitForStatus(
+        status -> status.nodes().get(3).replicaCount() == PARTITION_COUNT && status.isSettled());
+
+    assertThat(cluster.assertFullyReplicated().nodes().subList(1, 3))
+        .extracting(Node::mode)
+        .containsExactlyInAnyOrder(ClusterStatus.NodeMode.ACTIVE, ClusterStatus.NodeMode.SPARE);
+  }
+
+  @Test
   void everyFounderCanBeReplaced() {
     IntStream.range(0, 3).forEach(_ -> cluster.startNewNode(true));
     cluster.waitUntilSettled();

@@ -3,6 +3,7 @@ package io.epochsync.server.http;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.epochsync.cluster.api.AdminService;
 import io.epochsync.cluster.api.ApiCalls;
+import io.epochsync.consensus.runtime.Failures;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ErrorCode;
 import io.epochsync.server.json.Documents;
@@ -61,6 +62,7 @@ public record Response(
   /** Returns the problem response for {@code failure}, and logs it unless it is a refusal. */
   public static Response createProblem(Throwable failure) {
     ApiException error = ApiCalls.toApiException(failure);
+    boolean isRefusal = Failures.unwrap(failure) instanceof ApiException;
     int status = error.getCode().getHttpStatus();
     String headers =
         switch (status) {
@@ -74,6 +76,6 @@ public record Response(
         PROBLEM_JSON,
         headers,
         () -> Documents.encodeProblem(error),
-        error.getCode() == ErrorCode.UNAVAILABLE);
+        error.getCode() == ErrorCode.UNAVAILABLE && isRefusal);
   }
 }

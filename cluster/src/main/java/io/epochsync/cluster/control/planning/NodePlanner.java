@@ -6,6 +6,7 @@ import io.epochsync.cluster.control.state.ClusterState;
 import io.epochsync.cluster.control.state.NodeDescriptor;
 import io.epochsync.cluster.control.state.NodeRecord;
 import io.epochsync.cluster.control.state.Observation;
+import io.epochsync.cluster.control.state.Placement;
 import io.epochsync.cluster.control.state.StateRecord;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ErrorCode;
@@ -14,6 +15,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /** Decides the changes to node records. Its methods do not modify the state. */
 public final class NodePlanner {
@@ -97,16 +99,47 @@ public final class NodePlanner {
       } else if (node.isActive()
           && observation.getHealth(node.getId()) == NodeHealth.DEAD
           && !spares.isEmpty()) {
-        String zone = node.descriptor().zone();
-        spares.sort(
-            Comparator.comparing(
-                    (NodeRecord spare) ->
-                        observation.getNode(spare.getId()).faults().hasDiskFault())
-                .thenComparing(spare -> !spare.descriptor().zone().equals(zone)));
-        records.add(spares.removeFirst().withMode(NodeMode.ACTIVE));
-        records.add(node.withMode(NodeMode.SPARE));
+        records.addAll(exchangeWithSpare(node, spares, observation));
       }
     }
-    return records;
+    return records.isEmpty() && !spares.isEmpty()
+        ? replaceCutNode(state, observation, spares)
+        : records;
+  }
+
+  /** Replaces one end of a link that stays cut, if no active node can take one of its replicas. */
+  private static List<StateRecord> replaceCutNode(
+      ClusterState state, Observation observation, List<NodeRecord> spares) {
+    for (Placement placement : List.copyOf(state.getPlacements()).reversed()) {
+      List<Integer> cutFollowers = observation.listPersistentlyCutFollowers(placement);
+      if (cutFollowers.isEmpty()
+          || placement.isMoving()
+          || !placement.voters().stream()
+              .allMatch(voter -> state.getNode(voter.node()).isActive())) {
+        continue;
+      }
+      Predicate<NodeRecord> canJoin =
+          node ->
+              observation.isUp(node.getId())
+                  && placement.findMember(node.getId()) == null
+                  && !observation.isBlocked(placement, node.getId());
+      List<NodeRecord> candidates = new ArrayList<>(spares.stream().filter(canJoin).toList());
+      if (!candidates.isEmpty()
+          && state.getNodes().stream().filter(NodeRecord::isActive).noneMatch(canJoin)) {
+        return exchangeWithSpare(state.getNode(cutFollowers.getFirst()), candidates, observation);
+      }
+    }
+    return List.of();
+  }
+
+  /** Removes the chosen spare from {@code spares}. */
+  private static List<StateRecord> exchangeWithSpare(
+      NodeRecord node, List<NodeRecord> spares, Observation observation) {
+    String zone = node.descriptor().zone();
+    spares.sort(
+        Comparator.comparing(
+                (NodeRecord spare) -> observation.getNode(spare.getId()).faults().hasDiskFault())
+            .thenComparing(spare -> !spare.descriptor().zone().equals(zone)));
+    return List.of(spares.removeFirst().withMode(NodeMode.ACTIVE), node.withMode(NodeMode.SPARE));
   }
 }

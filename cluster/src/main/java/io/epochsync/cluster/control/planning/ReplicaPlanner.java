@@ -164,16 +164,10 @@ public final class ReplicaPlanner {
     return true;
   }
 
-  /**
-   * Returns whether a voter of {@code placement} can move, because it has not reached another for
-   * the replacement timeout. The leader stays, because it may be the only current one of the two.
-   */
+  /** Returns whether a voter of {@code placement} can move away from a link that stays cut. */
   private boolean bypassCutLink(Placement placement) {
-    int leader = observation.getLeaderNode(placement.group());
     int source =
-        placement.voters().stream()
-            .map(Member::node)
-            .filter(node -> node != leader && observation.hasPersistentCut(placement, node))
+        observation.listPersistentlyCutFollowers(placement).stream()
             .max(
                 Comparator.comparingLong(
                     node -> distribution.computeCost(node, getOtherNodes(placement, node))))

@@ -109,9 +109,16 @@ public final class Observation {
     return isMutuallyListed(placement, node, NodeFaults::unreachableNodes);
   }
 
-  /** As {@link #hasCutLink}, for a cut that has lasted for the replacement timeout. */
-  public boolean hasPersistentCut(Placement placement, int node) {
-    return isMutuallyListed(placement, node, NodeFaults::longUnreachableNodes);
+  /**
+   * Returns the voters whose link to another has been cut for the replacement timeout. It omits the
+   * leader, which may be the only current one of the two.
+   */
+  public List<Integer> listPersistentlyCutFollowers(Placement placement) {
+    return placement.voters().stream()
+        .map(Member::node)
+        .filter(node -> isMutuallyListed(placement, node, NodeFaults::longUnreachableNodes))
+        .filter(node -> node != getLeaderNode(placement.group()))
+        .toList();
   }
 
   private boolean isMutuallyListed(
