@@ -31,5 +31,7 @@ Two bounds remain. A proposal fails after 10 s and a routed call after 8 s, so w
 
 - **The first replica in the cluster view is the leader.** Without a known leader it is the next in the order of succession. The router took
   that for a change, and then missed the real one. It now compares only leaders that its own replica has heard, if it has one.
+- **A call that times out shows a failed node.** Revokes wait 1.7 s for a lost node's lease, so every replica counted as failed, and the router
+  chose among all of them, the lost one too. `SilentLossTest` then took 4.1 s instead of 2.7 s. A node that answers a probe no longer counts as failed.
 - **One failed probe of each peer means isolation.** A cut of 1 s then failed calls that had survived it before.
 - **A relay fixes the cut link.** It kept the node `up`, so nothing was replaced, and partitions stayed on two replicas.

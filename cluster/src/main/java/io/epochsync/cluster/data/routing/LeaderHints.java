@@ -1,7 +1,10 @@
 package io.epochsync.cluster.data.routing;
 
+import io.epochsync.cluster.runtime.RpcTypes;
 import io.epochsync.cluster.spi.ClusterView;
+import io.epochsync.consensus.PeerRpc;
 import io.epochsync.consensus.RaftGroup;
+import io.epochsync.consensus.RaftHost;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.core.model.Lists;
 import java.util.Arrays;
@@ -11,8 +14,8 @@ import java.util.Map;
 
 /**
  * What a shard's own calls have shown about the leaders of partitions. A call to a machine that has
- * vanished costs a whole timeout, so a failed call discards all hints that name its node. Owned by
- * the event loop.
+ * vanished costs a whole timeout, so a failed call discards all hints that name its node. A probe
+ * tells such a node from one whose call is only slow. Owned by the event loop.
  */
 final class LeaderHints {
   /** Longer than the controller needs to report the successors of a failed node. */
@@ -21,16 +24,22 @@ final class LeaderHints {
   /** After this time, the controller's table in the view is at least as current as a hint. */
   private static final long HINT_LIFETIME_MILLIS = 1_500;
 
+  private static final long PROBE_INTERVAL_MILLIS = 500;
+
   private final EventLoop loop;
+  private final PeerRpc rpc;
   private final ClusterView view;
   private final int[] leaders;
 
   private final long[] responseMillis;
 
   private final Map<Integer, Long> failureMillisByNode = new HashMap<>();
+  private final Map<Integer, Long> probeMillisByNode = new HashMap<>();
+  private final Map<Integer, Long> probeResponseMillisByNode = new HashMap<>();
 
-  LeaderHints(EventLoop loop, ClusterView view) {
+  LeaderHints(EventLoop loop, PeerRpc rpc, ClusterView view) {
     this.loop = loop;
+    this.rpc = rpc;
     this.view = view;
     leaders = new int[view.getPartitionCount()];
     responseMillis = new long[leaders.length];
@@ -70,6 +79,34 @@ final class LeaderHints {
   void recordLeader(int partition, int leader) {
     leaders[partition] = leader;
     responseMillis[partition] = loop.getMonotonicMillis();
+  }
+
+  /** Call it while a call has waited for {@code node} since {@code sentMillis}. */
+  void probeIfSilent(int node, long sentMillis) {
+    long nowMillis = loop.getMonotonicMillis();
+    long lastMillis = Math.max(sentMillis, probeMillisByNode.getOrDefault(node, sentMillis));
+    if (nowMillis - lastMillis >= PROBE_INTERVAL_MILLIS) {
+      probeMillisByNode.put(node, nowMillis);
+      rpc.call(
+              node,
+              RaftHost.CONTROLLER_GROUP,
+              RpcTypes.CHECK_RUNNING,
+              new byte[0],
+              2 * PROBE_INTERVAL_MILLIS)
+          .thenRun(
+              () -> {
+                failureMillisByNode.remove(node);
+                probeResponseMillisByNode.put(node, loop.getMonotonicMillis());
+              });
+    }
+  }
+
+  /** Records a failure, unless {@code node} has recently answered a probe. */
+  void recordTimeout(int node) {
+    long limitMillis = loop.getMonotonicMillis() - 2 * PROBE_INTERVAL_MILLIS;
+    if (probeResponseMillisByNode.getOrDefault(node, Long.MIN_VALUE) < limitMillis) {
+      recordFailure(node);
+    }
   }
 
   void recordFailure(int node) {

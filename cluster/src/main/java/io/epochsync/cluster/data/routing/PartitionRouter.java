@@ -88,7 +88,7 @@ public final class PartitionRouter implements LeaderCaller {
     this.view = view;
     this.config = config;
     this.replicas = replicas;
-    hints = new LeaderHints(loop, view);
+    hints = new LeaderHints(loop, rpc, view);
   }
 
   public List<Integer> listPartitions() {
@@ -261,7 +261,8 @@ public final class PartitionRouter implements LeaderCaller {
   }
 
   /** A request that was sent to {@code node} while this shard took {@code knownLeader} to lead. */
-  private record Attempt(int node, int knownLeader, long repeatMillis, int number) {}
+  private record Attempt(
+      int node, int knownLeader, long sentMillis, long repeatMillis, int number) {}
 
   /** One request and its attempts. */
   private final class Exchange<Q, R> {
@@ -318,13 +319,17 @@ public final class PartitionRouter implements LeaderCaller {
       }
       int knownLeader = getKnownLeader();
       if (nowMillis >= attempt.repeatMillis()) {
-        failAttempt(attempt, createNoLeaderError());
+        awaitedAttempt = null;
+        hints.recordTimeout(attempt.node());
+        retryUnknownOutcome(createNoLeaderError());
       } else if (knownLeader != RaftGroup.NO_LEADER
           && knownLeader != attempt.knownLeader()
           && knownLeader != attempt.node()) {
         awaitedAttempt = null;
         hints.recordLeader(partition, knownLeader);
         retryUnknownOutcome(createNoLeaderError());
+      } else {
+        hints.probeIfSilent(attempt.node(), attempt.sentMillis());
       }
     }
 
@@ -387,7 +392,7 @@ public final class PartitionRouter implements LeaderCaller {
       }
 
       Attempt attempt =
-          new Attempt(node, getKnownLeader(), nowMillis + timeoutMillis, attemptCount);
+          new Attempt(node, getKnownLeader(), nowMillis, nowMillis + timeoutMillis, attemptCount);
       awaitedAttempt = attempt;
       scheduleCheck();
       Futures.onComplete(
