@@ -50,3 +50,4 @@ The server converted changes to states for the clients of 0.1.0 and 0.2.0, and e
 
 The first plan was to treat such a client like one without a token, which gets only removals. That fails when the whole team must be resynced. A resync without a state makes a 0.3.0 client
 [erase the writes that it keeps for a replay](bug-old-clients-erase-at-resync-page.md), and withholding the resync leaves it showing patients that it may have lost. So that one page keeps its states, and the next pull is refused.
+In one run outside CI, the Java client of 0.3.0 synced with a node of 0.4.0. After the upgrade of that node, it pushed a note, lost a reassigned patient, followed a resync and a revoke, and reported the 503 with its cause.

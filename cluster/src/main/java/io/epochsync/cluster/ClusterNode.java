@@ -25,9 +25,11 @@ import io.epochsync.cluster.runtime.NodeRuntime;
 import io.epochsync.cluster.runtime.NodeStatistics;
 import io.epochsync.cluster.runtime.Readiness;
 import io.epochsync.cluster.spi.DataPlane;
+import io.epochsync.consensus.runtime.Backoff;
 import io.epochsync.consensus.runtime.EventLoop;
-import io.epochsync.consensus.runtime.FailureLog;
+import io.epochsync.consensus.runtime.Failures;
 import io.epochsync.consensus.runtime.Futures;
+import io.epochsync.consensus.runtime.Retrier;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ErrorCode;
 import java.util.List;
@@ -44,7 +46,6 @@ import org.jspecify.annotations.Nullable;
  * {@link ErrorCode#UNAVAILABLE}, so call them for each request.
  */
 public final class ClusterNode {
-  private static final long DECLARATION_RETRY_MILLIS = 200;
 
   private final ClusterNodeConfig config;
   private final NodeRuntime runtime;
@@ -53,7 +54,7 @@ public final class ClusterNode {
   private final FileOrigin origin;
   private final Supplier<CompletableFuture<Void>> markerRenewer;
   private final ReadinessMonitor readiness;
-  private final FailureLog declarationFailures;
+  private final Retrier retrier;
   private final CompletableFuture<Void> stopRequest = new CompletableFuture<>();
   private final CompletableFuture<Void> stopCompletion = new CompletableFuture<>();
   private final CompletableFuture<Void> cloneDecision = new CompletableFuture<>();
@@ -76,7 +77,7 @@ public final class ClusterNode {
     this.dataPlaneFactory = dataPlaneFactory;
     loop = runtime.getMainLoop();
     readiness = new ReadinessMonitor(loop, config.nodeId());
-    declarationFailures = new FailureLog(loop, "The declaration of the restore");
+    retrier = new Retrier(loop, Backoff.DELIVERY, "The declaration of the restore");
   }
 
   /**
@@ -166,7 +167,11 @@ public final class ClusterNode {
    */
   public void declareRestore(String name) {
     undeclaredRestore = name;
-    loop.execute(() -> attemptDeclaration(name));
+    loop.execute(
+        () ->
+            retrier
+                .runUntilSuccess(() -> attemptDeclaration(name), _ -> stopRequest.isDone())
+                .thenRun(() -> undeclaredRestore = null));
   }
 
   public SyncService getSyncService() {
@@ -210,25 +215,22 @@ public final class ClusterNode {
     return stopCompletion;
   }
 
-  private void attemptDeclaration(String name) {
-    JoinedNode node = joinedNode;
+  private CompletableFuture<Void> attemptDeclaration(String name) {
     if (getHistory().hasRestore(name)) {
-      undeclaredRestore = null;
-    } else if (!stopRequest.isDone()) {
-      CompletableFuture<?> attempt =
-          node == null
-              ? CompletableFuture.allOf()
-              : node.getClusterService()
-                  .declareRestore(AdminCall.of("node-" + config.nodeId()), name);
-      var _ =
-          attempt.whenComplete(
-              (_, failure) -> {
-                if (failure != null) {
-                  declarationFailures.recordFailure(failure);
-                }
-                loop.schedule(DECLARATION_RETRY_MILLIS, () -> attemptDeclaration(name));
-              });
+      return completedFuture(null);
     }
+    JoinedNode node = joinedNode;
+    if (node == null || stopRequest.isDone()) {
+      return Failures.createUnavailable(getReadiness().reason());
+    }
+    return node.getClusterService()
+        .declareRestore(AdminCall.of("node-" + config.nodeId()), name)
+        .thenComposeAsync(
+            _ ->
+                getHistory().hasRestore(name)
+                    ? completedFuture(null)
+                    : Failures.createUnavailable("this node has not stored the restore " + name),
+            loop::execute);
   }
 
   /**

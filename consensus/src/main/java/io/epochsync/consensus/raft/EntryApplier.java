@@ -6,9 +6,10 @@ import io.epochsync.consensus.UnavailableException;
 import io.epochsync.consensus.log.Entry;
 import io.epochsync.consensus.log.GroupLog;
 import io.epochsync.consensus.log.WriteAheadLog;
+import io.epochsync.consensus.runtime.Backoff;
 import io.epochsync.consensus.runtime.EventLoop;
-import io.epochsync.consensus.runtime.FailureLog;
 import io.epochsync.consensus.runtime.Futures;
+import io.epochsync.consensus.runtime.Retrier;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -27,7 +28,6 @@ final class EntryApplier {
   private static final byte[] EMPTY_PAYLOAD = new byte[0];
   private static final int TURN_BYTES = 16 << 10;
   private static final int READ_BYTES = 256 << 10;
-  private static final long PREFETCH_RETRY_MILLIS = 50;
 
   /** A new leader applies this many postponed bytes in about 130 ms. */
   private static final int MAX_POSTPONED_BYTES = 4 << 20;
@@ -44,9 +44,10 @@ final class EntryApplier {
   private final GroupLog log;
   private final ReplicatedStateMachine stateMachine;
   private final Listener listener;
-  private final FailureLog prefetchFailures;
+  private final Retrier retrier;
   private final Runnable turn = this::runTurn;
   private final Runnable lazyTurn = this::runLazyTurn;
+  private int prefetchFailureCount;
 
   /** Below the heartbeat interval, after which a leader counts its follower as lagging. */
   private final long maxLazyMillis;
@@ -81,8 +82,9 @@ final class EntryApplier {
     this.log = log;
     this.stateMachine = stateMachine;
     this.listener = listener;
-    this.prefetchFailures =
-        new FailureLog(loop, "The load for the next entry of group " + log.getGroup());
+    this.retrier =
+        new Retrier(
+            loop, Backoff.DELIVERY, "The load for the next entry of group " + log.getGroup());
     this.maxLazyMillis = context.config().heartbeatMillis() * 3 / 4;
     this.appliedIndex = stateMachine.getAppliedIndex();
   }
@@ -199,11 +201,11 @@ final class EntryApplier {
       Futures.onComplete(
           loop,
           loads,
-          _ -> scheduler.scheduleApply(turn, listener.getApplyUrgency() == ApplyUrgency.AWAITED),
-          failure -> {
-            prefetchFailures.recordFailure(failure);
-            loop.schedule(PREFETCH_RETRY_MILLIS, turn);
-          });
+          _ -> {
+            prefetchFailureCount = 0;
+            scheduler.scheduleApply(turn, listener.getApplyUrgency() == ApplyUrgency.AWAITED);
+          },
+          failure -> retrier.scheduleRetry(failure, ++prefetchFailureCount, turn));
     }
     return loads == null;
   }

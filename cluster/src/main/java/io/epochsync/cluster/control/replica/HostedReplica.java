@@ -45,7 +45,7 @@ final class HostedReplica implements ReplicaListener {
   private static final String COPY_REASON =
       "on copied files, and waiting for more nodes to show whether the cluster was restored; start them. If one can never return, run 'epochsync admin node declare-lost'";
   private static final long CONFIRMATION_INTERVAL_MILLIS = 1_000;
-  private static final long OPEN_RETRY_MILLIS = 50;
+  private static final long ACTIVATION_POLL_MILLIS = 50;
 
   /**
    * What the replicas of one shard share.
@@ -147,7 +147,7 @@ final class HostedReplica implements ReplicaListener {
     }
     if (!mayActivate() && !host.getStoredGroups().containsKey(group)) {
       waitReason = COPY_REASON;
-      loop.schedule(OPEN_RETRY_MILLIS, this::open);
+      loop.schedule(ACTIVATION_POLL_MILLIS, this::open);
       return;
     }
     waitReason = LOADING_REASON;
@@ -298,7 +298,7 @@ final class HostedReplica implements ReplicaListener {
       isInactive = false;
       running.getRaft().activate();
     } else {
-      loop.schedule(OPEN_RETRY_MILLIS, this::attemptActivation);
+      loop.schedule(ACTIVATION_POLL_MILLIS, this::attemptActivation);
     }
   }
 

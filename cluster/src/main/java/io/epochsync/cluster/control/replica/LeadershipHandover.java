@@ -28,7 +28,7 @@ import java.util.concurrent.CompletableFuture;
  */
 public final class LeadershipHandover {
   private static final long PROBE_TIMEOUT_MILLIS = 500;
-  private static final long RETRY_MILLIS = 50;
+  private static final long ROUND_INTERVAL_MILLIS = 50;
 
   /** After this time, a node has compiled its code and filled its caches. */
   private static final long WARM_UPTIME_MILLIS = 60_000;
@@ -118,7 +118,7 @@ public final class LeadershipHandover {
                       node -> Succession.getRank(status.group(), status.voters(), node)))
           .ifPresent(node -> transfers.add(leader.getRaft().transferLeadership(node)));
     }
-    continueAfterAll(transfers, () -> loop.schedule(RETRY_MILLIS, this::startRound));
+    continueAfterAll(transfers, () -> loop.schedule(ROUND_INTERVAL_MILLIS, this::startRound));
   }
 
   private void continueAfterAll(List<CompletableFuture<Void>> futures, Runnable continuation) {

@@ -5,9 +5,10 @@ import io.epochsync.cluster.data.admission.AdmissionQueue;
 import io.epochsync.cluster.data.admission.DataPlaneConfig;
 import io.epochsync.cluster.runtime.RpcTypes;
 import io.epochsync.consensus.UnavailableException;
+import io.epochsync.consensus.runtime.Backoff;
 import io.epochsync.consensus.runtime.EventLoop;
-import io.epochsync.consensus.runtime.FailureLog;
 import io.epochsync.consensus.runtime.Futures;
+import io.epochsync.consensus.runtime.Retrier;
 import io.epochsync.core.access.AccessOperation;
 import io.epochsync.core.access.AccessOutcome;
 import io.epochsync.core.access.AccessResult;
@@ -55,8 +56,6 @@ public final class AccessDriver {
                         confirmRemoval(replica, leader, operation, result).thenApply(_ -> result));
           });
 
-  private static final long RETRY_DELAY_MILLIS = 50;
-
   private final EventLoop loop;
   private final DataPlaneConfig config;
   private final FenceTracker fences;
@@ -66,7 +65,7 @@ public final class AccessDriver {
   private final CommandQueue commands;
   private final Map<Long, Waiter> waiters = new LinkedHashMap<>();
   private final Map<Long, CompletableFuture<Void>> completionsByRequest = new LinkedHashMap<>();
-  private final FailureLog fenceFailures;
+  private final Retrier retrier;
   private boolean isClosed;
 
   /** An administrator's operation, which must not enter the log after {@code deadline}. */
@@ -93,7 +92,7 @@ public final class AccessDriver {
     this.directory = directory;
     this.store = store;
     this.commands = commands;
-    fenceFailures = new FailureLog(loop, "A fence of partition " + store.partition);
+    retrier = new Retrier(loop, Backoff.DELIVERY, "A fence of partition " + store.partition);
   }
 
   void scheduleFence(Directory.PendingFence fence) {
@@ -260,17 +259,13 @@ public final class AccessDriver {
   }
 
   private void completeFence(Directory.PendingFence fence) {
-    if (!isClosed && directory.isPending(fence)) {
-      Futures.onComplete(
-          loop,
-          Futures.callAll(fence.partitions(), fences::awaitFence)
-              .thenCompose(_ -> commands.commit(new Command.CompleteFence(fence))),
-          _ -> {},
-          failure -> {
-            fenceFailures.recordFailure(failure);
-            loop.schedule(RETRY_DELAY_MILLIS, () -> completeFence(fence));
-          });
-    }
+    retrier.runUntilSuccess(
+        () ->
+            isClosed || !directory.isPending(fence)
+                ? CompletableFuture.completedFuture(null)
+                : Futures.callAll(fence.partitions(), fences::awaitFence)
+                    .thenCompose(_ -> commands.commit(new Command.CompleteFence(fence))),
+        _ -> isClosed);
   }
 
   private void failRequest(long requestId, Throwable failure) {

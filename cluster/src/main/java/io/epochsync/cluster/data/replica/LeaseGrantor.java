@@ -8,8 +8,10 @@ import io.epochsync.cluster.spi.ClusterView;
 import io.epochsync.consensus.PeerRpc;
 import io.epochsync.consensus.RaftGroup;
 import io.epochsync.consensus.UnavailableException;
+import io.epochsync.consensus.runtime.Backoff;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
+import io.epochsync.consensus.runtime.Retrier;
 import io.epochsync.core.command.LogEntry;
 import io.epochsync.core.model.PartitionTable;
 import java.util.List;
@@ -44,9 +46,8 @@ public final class LeaseGrantor {
   /** A leader waits this much longer than a lease lasts, for a holder whose clock runs slower. */
   private static final int DRIFT_MARGIN_PERCENT = 15;
 
-  private static final long RETRY_DELAY_MILLIS = 100;
-
   private final PeerRpc rpc;
+  private final Retrier retrier;
   private final ClusterView view;
   private final PartitionTable<PartitionReplica> replicas;
   private final EventLoop loop;
@@ -85,6 +86,8 @@ public final class LeaseGrantor {
       PartitionTable<PartitionReplica> replicas,
       PartitionReplica replica) {
     this.rpc = rpc;
+    retrier =
+        new Retrier(loop, Backoff.DELIVERY, "A gate request of partition " + replica.partition);
     view = replica.view;
     this.replicas = replicas;
     this.loop = loop;
@@ -171,13 +174,11 @@ public final class LeaseGrantor {
 
   private void requestClearance(
       int node, GateRequest request, CompletableFuture<PartitionCall.Empty> clearance) {
-    if (!clearance.isDone()) {
-      Futures.onComplete(
-          loop,
-          request.send(rpc, node, holdMillis),
-          _ -> clearance.complete(PartitionCall.EMPTY),
-          _ -> loop.schedule(RETRY_DELAY_MILLIS, () -> requestClearance(node, request, clearance)));
-    }
+    retrier
+        .runUntilSuccess(
+            () -> clearance.isDone() ? completedFuture(null) : request.send(rpc, node, holdMillis),
+            _ -> false)
+        .thenRun(() -> clearance.complete(PartitionCall.EMPTY));
   }
 
   private CompletableFuture<PartitionCall.Empty> completeAt(long timeMillis) {

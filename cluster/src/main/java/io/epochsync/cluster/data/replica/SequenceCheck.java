@@ -6,9 +6,11 @@ import io.epochsync.cluster.control.state.HistoryLoss;
 import io.epochsync.cluster.runtime.RpcTypes;
 import io.epochsync.cluster.spi.ClusterView;
 import io.epochsync.consensus.UnavailableException;
+import io.epochsync.consensus.runtime.Backoff;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Failures;
 import io.epochsync.consensus.runtime.Futures;
+import io.epochsync.consensus.runtime.Retrier;
 import io.epochsync.core.command.Command;
 import io.epochsync.core.message.Outbox;
 import io.epochsync.core.message.UncheckedPeers;
@@ -52,13 +54,12 @@ public final class SequenceCheck {
   /** The calls to one node start together while half of this is free, so they share a frame. */
   private static final int MAX_CALLS_IN_FLIGHT = 32;
 
-  private static final long RETRY_DELAY_MILLIS = 200;
-
   private final EventLoop loop;
   private final ClusterView view;
   private final LeaderCaller router;
   private final PartitionReplica replica;
   private final OutboxShipper shipper;
+  private final Retrier retrier;
   private final long waitEndMillis;
   private final BitSet uncheckedPeers = new BitSet();
 
@@ -82,6 +83,10 @@ public final class SequenceCheck {
 
   private boolean isRecording;
   private int lastCalledPeer;
+
+  /** Of all peers in this term, so that one peer's answer does not shorten another's delay. */
+  private int failureCount;
+
   private boolean isClosed;
 
   /**
@@ -103,6 +108,8 @@ public final class SequenceCheck {
     this.router = router;
     this.replica = replica;
     this.shipper = shipper;
+    retrier =
+        new Retrier(loop, Backoff.DELIVERY, "The sequence check of partition " + replica.partition);
     waitEndMillis = replica.getGroup().getRecoveryMillis() + MAX_WAIT_MILLIS;
     lastCalledPeer = replica.partition;
     uncheckedPeers.set(0, view.getPartitionCount());
@@ -228,7 +235,7 @@ public final class SequenceCheck {
                   + replica.partition
                   + " has a new leader, which has not reached partition "
                   + peer);
-          loop.schedule(RETRY_DELAY_MILLIS, finishCall);
+          retrier.scheduleRetry(failure, ++failureCount, finishCall);
         });
   }
 
@@ -335,7 +342,7 @@ public final class SequenceCheck {
           peers.forEach(shipper::permitDestination);
           finishCommit.run();
         },
-        _ -> loop.schedule(RETRY_DELAY_MILLIS, finishCommit));
+        failure -> retrier.scheduleRetry(failure, ++failureCount, finishCommit));
   }
 
   private @Nullable Long findRecordedSequence(int peer) {
