@@ -23,7 +23,7 @@ final class FoldSchedulerTest {
   private final Scenario scenario =
       new Scenario(
           new ClusterShape(
-              3, 1, 3, 1 << 20, 1L << 30, Long.MAX_VALUE, 300_000, new ContentSizes(8 << 10), 1));
+              3, 1, 3, 1 << 20, 1L << 30, Long.MAX_VALUE, 300_000, new ContentSizes(16 << 10), 1));
 
   @BeforeEach
   void importPatients() {
@@ -53,6 +53,40 @@ final class FoldSchedulerTest {
     writeToPatients(1, "second");
 
     assertThat(pullFirstPatient(scenario.leader)).containsExactly("state p0 v2");
+  }
+
+  @Test
+  void replicaDoesNotFoldWhileWritesWouldOutdateTheImagesAtOnce() {
+    for (int round = 0; round < 140; round++) {
+      writeToPatients(PATIENT_COUNT, "round" + round + "-");
+    }
+    scenario.scheduler.runFor(2_000);
+    assertThat(getFoldedVersion()).isZero();
+
+    scenario.scheduler.runFor(4_000);
+    assertThat(getFoldedVersion()).isEqualTo(140);
+  }
+
+  @Test
+  void teamPausesBetweenItsPasses() {
+    writeToPatients(PATIENT_COUNT, "first");
+    scenario.scheduler.runFor(3_000);
+    writeToPatients(PATIENT_COUNT, "second");
+    scenario.scheduler.runFor(10_000);
+    assertThat(getFoldedVersion()).isEqualTo(1);
+
+    scenario.scheduler.runFor(10_000);
+    assertThat(getFoldedVersion()).isEqualTo(2);
+  }
+
+  private long getFoldedVersion() {
+    return scenario
+        .leader
+        .listPartitionReplicas()
+        .getFirst()
+        .getState()
+        .findCopy("north", "p0")
+        .getImageVersion();
   }
 
   private void writeToPatients(int patientCount, String marker) {

@@ -134,6 +134,10 @@ public final class Team extends Persistent {
     return sortedUsers.tailSet(user, false).stream().map(members::get);
   }
 
+  public int getMemberCount() {
+    return members.size();
+  }
+
   public long getPatientCount() {
     return patientCount;
   }

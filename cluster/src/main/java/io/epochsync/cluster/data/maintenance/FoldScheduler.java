@@ -17,17 +17,40 @@ import io.epochsync.core.team.Team;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs the due {@link FoldPass}es of a shard's replicas, leaders first, one checkpoint at a time
- * and never under bulk load. Followers also wait while the machine is busy. Nothing waits for it,
+ * Runs the due {@link FoldPass}es of a shard's replicas, one checkpoint at a time and never under
+ * bulk load or heavy writes. Followers also wait while the machine is busy. Nothing waits for it,
  * because a resync builds the states whose images are too old. See journal/stored-states.md. Owned
  * by the event loop.
  */
 public final class FoldScheduler {
   private static final long INTERVAL_MILLIS = 1_000;
+
+  /** A shard's queues empty repeatedly during a storm or an import, so those count this long. */
+  private static final long LOAD_HOLD_MILLIS = 3_000;
+
+  /** Above this rate, the images of a pass would be outdated again within minutes. */
+  private static final double MAX_CHANGES_PER_PATIENT_SECOND = 1.0 / 30;
+
+  /** Up to this rate, even continuous passes take little time. */
+  private static final double MIN_LIMIT_CHANGES_PER_SECOND = 1_000;
+
+  /** The pause between two passes of a team bounds their cost under repeated bursts of writes. */
+  private static final long PAUSE_MILLIS_PER_PATIENT = 1_000;
+
+  private static final long MAX_PAUSE_MILLIS = 600_000;
+
+  /** Readers go to leaders, and a team's resyncs are as frequent as its members are many. */
+  private static final Comparator<Target> PASS_ORDER =
+      Comparator.comparing((Target target) -> !target.replica.isLeader())
+          .thenComparingInt(target -> -target.team.getMemberCount());
 
   private final EventLoop loop;
   private final RaftHost host;
@@ -36,6 +59,9 @@ public final class FoldScheduler {
   private final BulkLoad bulkLoad;
   private final DecisionCounter decisions;
   private final Deque<Target> dueTeams = new ArrayDeque<>();
+
+  private final Map<Team, Long> pauseEndMillisByTeam = new HashMap<>();
+  private long loadEndMillis = Long.MIN_VALUE;
 
   /** The pass of the first of {@link #dueTeams}, once it has started. */
   private @Nullable FoldPass pass;
@@ -58,6 +84,36 @@ public final class FoldScheduler {
   }
 
   public void schedule() {
+    scheduleLoadCheck();
+    scheduleTeamCheck();
+  }
+
+  private void scheduleLoadCheck() {
+    long startCount = sumOverTeams(team -> team.getFeed().getHeadOffset());
+    loop.schedule(
+        INTERVAL_MILLIS,
+        () -> {
+          long changeCount = sumOverTeams(team -> team.getFeed().getHeadOffset()) - startCount;
+          double maxChangesPerSecond =
+              Math.max(
+                  MIN_LIMIT_CHANGES_PER_SECOND,
+                  MAX_CHANGES_PER_PATIENT_SECOND * sumOverTeams(Team::getPatientCount));
+          if (bulkLoad.isUnderBulkLoad()
+              || changeCount > maxChangesPerSecond * INTERVAL_MILLIS / 1_000) {
+            loadEndMillis = loop.getMonotonicMillis() + LOAD_HOLD_MILLIS;
+          }
+          scheduleLoadCheck();
+        });
+  }
+
+  private long sumOverTeams(ToLongFunction<Team> measure) {
+    return replicas.values().stream()
+        .flatMap(replica -> replica.getState().getTeams().stream())
+        .mapToLong(measure)
+        .sum();
+  }
+
+  private void scheduleTeamCheck() {
     loop.schedule(INTERVAL_MILLIS, this::checkTeams);
   }
 
@@ -70,26 +126,27 @@ public final class FoldScheduler {
     } else {
       pass = null;
     }
+    pauseEndMillisByTeam.values().removeIf(endMillis -> endMillis <= loop.getMonotonicMillis());
     if (hasSpareCapacity()) {
       replicas.values().stream()
           .filter(PartitionReplica::isServing)
-          .sorted(Comparator.comparing(replica -> !replica.isLeader()))
-          .forEach(this::addDueTeams);
+          .flatMap(this::streamDueTeams)
+          .sorted(PASS_ORDER)
+          .forEach(dueTeams::add);
     }
     runStep();
   }
 
-  private void addDueTeams(PartitionReplica replica) {
+  private Stream<Target> streamDueTeams(PartitionReplica replica) {
     Partition state = replica.getState();
-    for (Team team : state.getTeams()) {
-      if (team.isFoldPassDue()) {
-        dueTeams.add(new Target(replica, state, team));
-      }
-    }
+    return state.getTeams().stream()
+        .filter(team -> !pauseEndMillisByTeam.containsKey(team) && team.isFoldPassDue())
+        .map(team -> new Target(replica, state, team));
   }
 
   private boolean hasSpareCapacity() {
-    return !bulkLoad.isUnderBulkLoad()
+    return loop.getMonotonicMillis() >= loadEndMillis
+        && !bulkLoad.isUnderBulkLoad()
         && bulkLoad.resyncPages().getRunningWeight() == 0
         && !host.getLogStatus().isReplaying()
         && !host.getLogStatus().isDiskFull()
@@ -101,10 +158,12 @@ public final class FoldScheduler {
     if (target == null
         || !hasSpareCapacity()
         || (!target.replica.isLeader() && loop.getBatchingMillis() > 0)) {
-      schedule();
+      scheduleTeamCheck();
     } else if (!target.replica.isServing(target.state)
         || (pass == null && !target.team.isFoldPassDue())) {
-      continueAfterStep(true);
+      pass = null;
+      dueTeams.removeFirst();
+      continueAfterStep(false);
     } else {
       FoldPass current = pass == null ? target.team.startFoldPass() : pass;
       pass = current;
@@ -117,7 +176,7 @@ public final class FoldScheduler {
           this::continueAfterStep,
           _ -> {
             pass = null;
-            schedule();
+            scheduleTeamCheck();
           });
     }
   }
@@ -135,7 +194,11 @@ public final class FoldScheduler {
   private void continueAfterStep(boolean hasPassEnded) {
     if (hasPassEnded) {
       pass = null;
-      dueTeams.removeFirst();
+      Team team = dueTeams.removeFirst().team;
+      pauseEndMillisByTeam.put(
+          team,
+          loop.getMonotonicMillis()
+              + Math.min(MAX_PAUSE_MILLIS, PAUSE_MILLIS_PER_PATIENT * team.getPatientCount()));
     }
     loop.executeBulk(this::runStep);
   }
