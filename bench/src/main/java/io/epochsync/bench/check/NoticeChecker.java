@@ -34,7 +34,8 @@ final class NoticeChecker {
         }
         yield isTrue;
       }
-      case Event.RemoveRecord _, Event.State _, Event.Change _, Event.Priority _ -> false;
+      case Event.Priority _ -> team.context.plan().getWorkload().priorityPatientsPerTablet() > 0;
+      case Event.RemoveRecord _, Event.State _, Event.Change _ -> false;
     };
   }
 

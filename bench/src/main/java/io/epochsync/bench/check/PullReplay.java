@@ -49,11 +49,16 @@ final class PullReplay implements PullLog.Visitor {
   private final int[] lastChangeVersions;
 
   private final Map<Integer, Long> partialDigests = new HashMap<>();
+
+  /** The version of each priority state, by slot. A later scan or gain can send an older one. */
+  private final Map<Integer, Integer> priorityVersions = new HashMap<>();
+
   private final List<ReceivedFrame> pageFrames = new ArrayList<>();
   private final List<Event> pageEvents = new ArrayList<>();
   private final List<Completion> completions = new ArrayList<>();
   private Event.ResyncReason scanReason = Event.ResyncReason.ACCESS_GAINED;
   private @Nullable String gainedPatient;
+  private Event.@Nullable Priority priorityEvent;
   private long sentMicros;
   private boolean isRequestComplete;
   private boolean hasGap;
@@ -134,6 +139,7 @@ final class PullReplay implements PullLog.Visitor {
   public void visitPageEnd(long receivedMicros, boolean hasCursor, boolean hasMore) {
     pageCount++;
     pageEvents.clear();
+    priorityEvent = findPriorityEvent();
     for (ReceivedFrame received : pageFrames) {
       checkForLeaks(received.frame(), receivedMicros);
       if (!hasGap) {
@@ -160,6 +166,29 @@ final class PullReplay implements PullLog.Visitor {
       isRequestComplete = true;
       checkContent(receivedMicros);
       completions.add(new Completion(sentMicros, receivedMicros, true));
+    } else if (priorityEvent != null) {
+      checkRemovals(receivedMicros);
+    }
+    if (priorityEvent != null && !hasGap) {
+      priorityEvent.current().forEach(this::checkPriorityPatient);
+    }
+  }
+
+  private Event.@Nullable Priority findPriorityEvent() {
+    List<? extends Event> events =
+        pageFrames.isEmpty() ? List.of() : pageFrames.getLast().frame().events();
+    return !events.isEmpty() && events.getLast() instanceof Event.Priority priority
+        ? priority
+        : null;
+  }
+
+  private void checkPriorityPatient(String id) {
+    context.tally().addCount(Metrics.CURRENT_PRIORITY_PATIENTS, 1);
+    TeamPatient patient = team.patientsById.get(id);
+    if (patient == null) {
+      reportViolation(Violation.FALSE_REASON, "is told that " + id + " of another team is current");
+    } else {
+      checkVersion(patient);
     }
   }
 
@@ -204,7 +233,7 @@ final class PullReplay implements PullLog.Visitor {
       if (gainedPatient == null) {
         scanReason = resync.reason();
       }
-    } else if (isFollower) {
+    } else if (isFollower && priorityEvent == null) {
       TeamPatient removed =
           notice instanceof Event.RemovePatient removal
               ? team.patientsById.get(removal.patient())
@@ -232,7 +261,9 @@ final class PullReplay implements PullLog.Visitor {
   private void checkState(TeamPatient patient, FrameSummary.State state) {
     Event.ResyncReason reason =
         patient.id().equals(gainedPatient) ? Event.ResyncReason.ACCESS_GAINED : scanReason;
-    countResync(Metrics.RESYNC_RECORDS, reason, state.recordCount());
+    if (priorityEvent == null) {
+      countResync(Metrics.RESYNC_RECORDS, reason, state.recordCount());
+    }
     long digest =
         state.digest()
             + (state.first()
@@ -242,8 +273,16 @@ final class PullReplay implements PullLog.Visitor {
       partialDigests.put(patient.slot(), digest);
       return;
     }
-    lastChangeVersions[patient.slot()] = 0;
-    if (state.version() < store.getHeldVersion(patient)) {
+    boolean mayBeOlder = false;
+    if (priorityEvent == null) {
+      lastChangeVersions[patient.slot()] = 0;
+      mayBeOlder =
+          priorityVersions.getOrDefault(patient.slot(), -1) == store.getHeldVersion(patient);
+    } else {
+      priorityVersions.put(patient.slot(), state.version());
+      context.tally().addCount(Metrics.PRIORITY_STATES, 1);
+    }
+    if (state.version() < store.getHeldVersion(patient) && !mayBeOlder) {
       reportViolation(
           Violation.REORDERED,
           "received version "
@@ -315,28 +354,39 @@ final class PullReplay implements PullLog.Visitor {
   }
 
   private void checkContent(long receivedMicros) {
+    checkRemovals(receivedMicros);
+    for (TeamPatient patient : team.patients) {
+      if (patient.assignment().isCertain(sentMicros, receivedMicros)) {
+        checkVersion(patient);
+      }
+    }
+  }
+
+  private void checkRemovals(long receivedMicros) {
     if (!membership.isPossible(sentMicros, receivedMicros)) {
       reportViolation(Violation.NOT_REMOVED, "keeps the team after its membership was revoked");
     }
     for (TeamPatient patient : team.patients) {
-      int heldVersion = store.getHeldVersion(patient);
-      if (patient.assignment().isCertain(sentMicros, receivedMicros)) {
-        int expectedVersion =
-            patient.model().getAcknowledgedVersion(sentMicros - context.toleranceMicros());
-        if (heldVersion < expectedVersion) {
-          reportViolation(
-              Violation.SKIPPED,
-              "is current with "
-                  + (heldVersion == VersionStore.ABSENT ? "no copy" : "version " + heldVersion)
-                  + " of "
-                  + patient.id()
-                  + ", expected version "
-                  + expectedVersion);
-        }
-      } else if (heldVersion != VersionStore.ABSENT
+      if (store.getHeldVersion(patient) != VersionStore.ABSENT
           && !patient.assignment().isPossible(sentMicros, receivedMicros)) {
         reportViolation(Violation.NOT_REMOVED, "is current but keeps " + patient.id());
       }
+    }
+  }
+
+  private void checkVersion(TeamPatient patient) {
+    int heldVersion = store.getHeldVersion(patient);
+    int expectedVersion =
+        patient.model().getAcknowledgedVersion(sentMicros - context.toleranceMicros());
+    if (heldVersion < expectedVersion) {
+      reportViolation(
+          Violation.SKIPPED,
+          "is current with "
+              + (heldVersion == VersionStore.ABSENT ? "no copy" : "version " + heldVersion)
+              + " of "
+              + patient.id()
+              + ", expected version "
+              + expectedVersion);
     }
   }
 

@@ -69,12 +69,21 @@ final class Tablet {
   }
 
   /**
-   * Lists the teams, pushes {@code queue}, pulls every team, and records the claim to be current.
+   * Lists the teams, pulls any priority patients, pushes {@code queue}, pulls every team, and
+   * records the claim to be current.
    */
   SyncClaim synchronize(ConnectionPool pool, List<List<Push>> queue, boolean isCatchUp) {
     long startMicros = context.clock.getMicros();
     List<TeamPull> teamPulls = listPulls(pool);
     long listedMicros = context.clock.getMicros();
+    long priorityMicros = listedMicros;
+    if (isCatchUp && context.workload.priorityPatientsPerTablet() > 0) {
+      List<String> patients = context.plan.getFleet().drawPriorityPatients(plan.tablet());
+      Tasks.runAll(teamPulls, pull -> pull.pullPriorityPatients(pool, patients));
+      priorityMicros = context.clock.getMicros();
+      context.tally.recordValue(Metrics.PRIORITY_STEP, priorityMicros - listedMicros);
+      context.tally.recordValue(Metrics.PRIORITY_CATCH_UP, priorityMicros - startMicros);
+    }
     Tasks.runAll(
         queue,
         pushes ->
@@ -91,7 +100,7 @@ final class Tablet {
     context.recorder.recordClaim(claim);
     if (isCatchUp) {
       context.tally.recordValue(Metrics.LIST_STEP, listedMicros - startMicros);
-      context.tally.recordValue(Metrics.PUSH_STEP, pushedMicros - listedMicros);
+      context.tally.recordValue(Metrics.PUSH_STEP, pushedMicros - priorityMicros);
       context.tally.recordValue(Metrics.PULL_STEP, claim.endMicros() - pushedMicros);
     }
     return claim;

@@ -12,10 +12,12 @@ import io.epochsync.client.wire.Problem;
 import io.epochsync.client.wire.RequestEncoder;
 import io.epochsync.protocol.ByteWriter;
 import io.epochsync.protocol.ErrorCode;
+import io.epochsync.protocol.Event;
 import io.epochsync.protocol.Frame;
 import io.epochsync.protocol.FrameCodec;
 import io.epochsync.protocol.FrameReader;
 import io.epochsync.protocol.Limits;
+import io.epochsync.protocol.MalformedDataException;
 import io.epochsync.protocol.Page;
 import io.epochsync.protocol.PullRequest;
 import io.netty.handler.codec.http.HttpMethod;
@@ -42,6 +44,14 @@ final class TeamPull implements Call {
   private final int team;
   private final PullLog log;
   private volatile @Nullable String cursor;
+
+  /** The patients that no whole page has listed yet. */
+  private final List<String> priorityPatients = new ArrayList<>();
+
+  /** The event of the page that is arriving. */
+  private Event.@Nullable Priority priorityEvent;
+
+  private boolean isPriorityPull;
   private boolean isFollowing;
   private boolean isCurrent;
   private boolean hasReceivedPage;
@@ -129,6 +139,17 @@ final class TeamPull implements Call {
     context.sendCall(pool, context.getReplicas(team), this);
   }
 
+  /** Pulls until the team has listed each of {@code patients}, or the tablet has lost it. */
+  void pullPriorityPatients(ConnectionPool pool, List<String> patients) {
+    isFollowing = false;
+    isPriorityPull = true;
+    priorityPatients.addAll(patients);
+    while (!priorityPatients.isEmpty() && !pool.isClosed()) {
+      context.sendCall(pool, context.getReplicas(team), this);
+    }
+    isPriorityPull = false;
+  }
+
   /** Receives pages until {@code pool} is closed or the tablet has lost the team. */
   void followTeam(ConnectionPool pool) {
     isFollowing = true;
@@ -141,10 +162,12 @@ final class TeamPull implements Call {
   public Request startAttempt() {
     isCurrent = false;
     hasReceivedPage = false;
+    priorityEvent = null;
     log.recordRequest(context.clock.getMicros());
     FrameReader reader = new FrameReader();
     return createRequest(
-        createPull(team, cursor, false, isFollowing),
+        createPull(team, cursor, false, isFollowing)
+            .withPriorityPatients(List.copyOf(priorityPatients)),
         context.getToken(tablet),
         input -> {
           for (Frame frame = reader.readFrame(input);
@@ -161,6 +184,7 @@ final class TeamPull implements Call {
     if (problem != null && problem.hasCode(ErrorCode.FORBIDDEN)) {
       log.recordForbidden(response.receivedMicros());
       cursor = null;
+      priorityPatients.clear();
       return null;
     }
     return isCurrent ? null : Objects.requireNonNullElse(problem, INCOMPLETE);
@@ -208,8 +232,29 @@ final class TeamPull implements Call {
       cursor = end.cursor();
       hasReceivedPage = true;
       isCurrent = !end.hasMore() || (isFollowing && isCurrent);
+      if (isPriorityPull) {
+        finishPriorityPage();
+      }
     } else {
       log.recordFrame(frame);
+      if (isPriorityPull && frame.type() == Frame.Type.NOTICES) {
+        for (Event event : FrameCodec.decodeEvents(frame)) {
+          priorityEvent = event instanceof Event.Priority priority ? priority : null;
+        }
+      }
+    }
+  }
+
+  private void finishPriorityPage() {
+    if (priorityEvent != null) {
+      boolean hasCurrent = priorityPatients.removeAll(priorityEvent.current());
+      boolean hasSkipped = priorityPatients.removeAll(priorityEvent.skipped());
+      if (!hasCurrent && !hasSkipped) {
+        throw new MalformedDataException("a priority event lists no requested patient");
+      }
+      isCurrent = true;
+    } else if (isCurrent) {
+      priorityPatients.clear();
     }
   }
 }

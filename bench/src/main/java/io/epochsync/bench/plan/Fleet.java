@@ -4,7 +4,9 @@ import io.epochsync.bench.workload.Workload;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -101,6 +103,23 @@ public final class Fleet {
   /** Returns the patients whose first initial team is {@code team}. */
   public IntStream streamPatients(int team) {
     return IntStream.range(firstPatients[team], firstPatients[team + 1]);
+  }
+
+  /** Returns the tablet's priority patients, drawn uniformly from its initial teams. */
+  public List<String> drawPriorityPatients(int tablet) {
+    SplittableRandom random = Seeds.createRandom(workload.seed(), Seeds.Purpose.PRIORITY, tablet);
+    int[] teams = getTabletTeams(tablet);
+    long patientCount =
+        Arrays.stream(teams).mapToLong(team -> firstPatients[team + 1] - firstPatients[team]).sum();
+    Set<String> patients = new LinkedHashSet<>();
+    while (patients.size() < Math.min(workload.priorityPatientsPerTablet(), patientCount)) {
+      int team = teams[random.nextInt(teams.length)];
+      if (firstPatients[team] < firstPatients[team + 1]) {
+        patients.add(
+            Names.formatPatient(random.nextInt(firstPatients[team], firstPatients[team + 1])));
+      }
+    }
+    return List.copyOf(patients);
   }
 
   double[] getTeamWeights() {

@@ -18,7 +18,8 @@ public final class Seeds {
     LIVE,
     TABLET,
     DUPLICATE,
-    LINK
+    LINK,
+    PRIORITY
   }
 
   private Seeds() {}

@@ -42,6 +42,13 @@ public final class Metrics {
   public static final String GENERATOR_BUSY_PERCENT = "generatorBusyPercent";
   public static final String CATCH_UPS = "catchUps";
   public static final String LIST_STEP = "listStep";
+  public static final String PRIORITY_STEP = "priorityStep";
+
+  /** The time from a tablet's first attempt until every team has listed its priority patients. */
+  public static final String PRIORITY_CATCH_UP = "priorityCatchUp";
+
+  public static final String CURRENT_PRIORITY_PATIENTS = "currentPriorityPatients";
+  public static final String PRIORITY_STATES = "priorityStates";
   public static final String PUSH_STEP = "pushStep";
   public static final String PULL_STEP = "pullStep";
   public static final String DOWNLOAD_BYTES = "downloadBytes";

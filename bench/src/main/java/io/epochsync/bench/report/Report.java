@@ -192,6 +192,14 @@ public final class Report {
     }
     ObjectNode steps = root.putObject("catchUpStepSeconds");
     addDistribution(steps, "list", Metrics.LIST_STEP, SECOND);
+    if (tally.getCount(Metrics.CURRENT_PRIORITY_PATIENTS) > 0) {
+      addDistribution(steps, "priority", Metrics.PRIORITY_STEP, SECOND);
+      ObjectNode priority =
+          root.putObject("priorityPatients")
+              .put("current", tally.getCount(Metrics.CURRENT_PRIORITY_PATIENTS))
+              .put("states", tally.getCount(Metrics.PRIORITY_STATES));
+      addDistribution(priority, "seconds", Metrics.PRIORITY_CATCH_UP, SECOND);
+    }
     addDistribution(steps, "push", Metrics.PUSH_STEP, SECOND);
     addDistribution(steps, "pull", Metrics.PULL_STEP, SECOND);
     addLatencies("stormLatencyMillis", Metrics.STORM_LATENCY);

@@ -1,5 +1,6 @@
 package io.epochsync.bench.workload;
 
+import io.epochsync.protocol.Limits;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,7 @@ public record Workload(
     List<OfflineRange> offlineHours,
     double firstTimeFraction,
     double queuedWritesPerOfflineHour,
+    long priorityPatientsPerTablet,
     List<LinkProfile> linkProfiles,
     double warmupSeconds,
     double durationSeconds,
@@ -259,6 +261,8 @@ public record Workload(
     }
     requireRange("first_time_fraction", firstTimeFraction, 0, 1);
     requireRange("queued_writes_per_offline_hour", queuedWritesPerOfflineHour, 0, 1e6);
+    requireRange(
+        "priority_patients_per_tablet", priorityPatientsPerTablet, 0, Limits.MAX_PRIORITY_PATIENTS);
     requireWeights("link_profiles", linkProfiles.stream().map(LinkProfile::weight).toList());
     requireRange("warmup_seconds", warmupSeconds, 0, MAX_COUNT);
     requireRange("duration_seconds", durationSeconds, 0, MAX_COUNT);

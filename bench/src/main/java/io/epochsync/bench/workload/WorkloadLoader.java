@@ -47,6 +47,7 @@ public final class WorkloadLoader {
       merged.put("writes_per_visit", 1);
       merged.put("on_conflict", "overwrite");
       merged.put("await_erasure", false);
+      merged.put("priority_patients_per_tablet", 0);
       if (!(MAPPER.readTree(yaml) instanceof ObjectNode keys)) {
         throw new IllegalArgumentException("a workload must be a YAML map");
       }

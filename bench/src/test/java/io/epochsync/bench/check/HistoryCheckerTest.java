@@ -36,6 +36,31 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void acceptsPriorityStateBeforeTheScan() {
+    startWithPriorityPage(run.createState(patient, run.getChanges(patient)));
+    assertViolations();
+    assertThat(run.checkHistory().getCount(Metrics.PRIORITY_STATES)).isEqualTo(1);
+  }
+
+  @Test
+  void detectsCurrentPriorityPatientWithoutState() {
+    startWithPriorityPage();
+    assertViolations(Violation.SKIPPED);
+  }
+
+  @Test
+  void detectsWrongPriorityState() {
+    startWithPriorityPage(run.createState(patient, List.of()));
+    assertViolations(Violation.WRONG_STATE);
+  }
+
+  private void startWithPriorityPage(Event... states) {
+    run.priorityPage.add(run.initialPage.removeFirst());
+    run.priorityPage.addAll(List.of(states));
+    run.priorityPage.add(new Event.Priority(List.of(lastChange.patient()), List.of()));
+  }
+
+  @Test
   void detectsSkippedChange() {
     run.catchUpPage.remove(previousChange);
     assertViolations(Violation.SKIPPED);

@@ -57,6 +57,7 @@ final class ScriptedRun {
       storm_tablet_count: 20
       offline_hours: [{weight: 1, range: [1, 1.5]}]
       first_time_fraction: 0.3
+      priority_patients_per_tablet: 1
       live_tablet_count: 0
       access_events: [{at_seconds: 0, duration_seconds: 0, action: purge, count: 1}]
       """;
@@ -73,6 +74,9 @@ final class ScriptedRun {
 
   /** A second page in the stream that {@link #catchUpPage} starts. */
   final List<Event> followingPage = new ArrayList<>();
+
+  /** The answer to a request that precedes that of {@link #initialPage}, unless it is empty. */
+  final List<Event> priorityPage = new ArrayList<>();
 
   long pullMicros = 3_000_000;
   private final List<Event.Change> changes = new ArrayList<>();
@@ -162,6 +166,11 @@ final class ScriptedRun {
                   tablet.tablet(),
                   getTeam(tablet),
                   tablet.cursorTeams().length == 0 ? PullLog.NO_CURSOR : tablet.cursorSlice());
+          if (events == initialPage && !priorityPage.isEmpty()) {
+            log.recordRequest(pullMicros);
+            priorityPage.forEach(event -> log.recordFrame(encodeFrame(event)));
+            log.recordPageEnd(pullMicros, new Page(List.of(), "next", true));
+          }
           if (!events.isEmpty()) {
             log.recordRequest(pullMicros);
             for (List<Event> page :
