@@ -95,7 +95,7 @@ it('fails a sync while removed text stays in the files', async (context) => {
   const client = await openClient(context, handlers, { store });
   await client.sync();
   handlers.pull = createRemovalResponse;
-  const { mock } = context.mock.method(store, 'finishErasure', () => {
+  const { mock } = context.mock.method(store, 'runRewriteStep', () => {
     throw new Error('the disk has no space');
   });
 

@@ -106,8 +106,18 @@ export class LocalDatabase {
   }
 
   /** Throws `StoreError` if removed text stays in the files, for example on a full disk. */
-  completeErasure(): Promise<void> {
-    return this.read(() => this.store.completeErasure());
+  async completeErasure(): Promise<void> {
+    await this.awaitBackgroundErasure();
+    await this.read(() => this.store.completeErasure());
+  }
+
+  isStoreErased(): boolean {
+    return this.store.isErasureComplete();
+  }
+
+  /** Blocks no read and no transaction. */
+  awaitBackgroundErasure(): Promise<void> {
+    return this.store.awaitBackgroundErasure();
   }
 
   /**
@@ -165,6 +175,7 @@ export class LocalDatabase {
         throw error;
       });
       this.state = this.createState();
+      await this.store.awaitBackgroundErasure();
     });
   }
 
@@ -185,6 +196,7 @@ export class LocalDatabase {
         }
         this.state = undefined;
         this.metadata.clear();
+        await this.store.awaitBackgroundErasure();
         await this.store.close();
       }
     });

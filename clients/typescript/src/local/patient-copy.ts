@@ -65,10 +65,12 @@ export class PatientCopy {
     return isOutdated ? Math.max(version, throughVersion) : version;
   }
 
-  needsFold(): boolean {
+  /** @param ratio by how much the changes must outweigh the base */
+  needsFold(ratio = 1): boolean {
     const { baseBytes, changeBytes, segmentCount } = this.header;
     const isLogLong =
-      changeBytes + segmentCount * SEGMENT_OVERHEAD_BYTES > Math.max(baseBytes, MIN_FOLD_BYTES);
+      changeBytes + segmentCount * SEGMENT_OVERHEAD_BYTES >
+      ratio * Math.max(baseBytes, MIN_FOLD_BYTES);
     return this.hasPurgedRecord || (changeBytes > 0 && isLogLong);
   }
 

@@ -1,3 +1,4 @@
+import { isTimeSliceOver, yieldToEventLoop } from '../event-loop.js';
 import type { ChangeEvent } from '../protocol/events.js';
 import type { History } from '../protocol/form.js';
 import { decodeValues } from '../protocol/operations.js';
@@ -7,6 +8,12 @@ import { COPY_KINDS, CopyIndex } from './copy-index.js';
 import type { CopyEntry, CopyKind } from './copy-index.js';
 import { PatientCopy } from './patient-copy.js';
 import { PatientHashes } from './patient-hashes.js';
+
+/** A SQLite store reads their segments without a yield. */
+const MAX_FOLDS_PER_READ = 128;
+/** Bounds the commit, which blocks the thread. Further copies wait for their next change, up to `MAX_LOG_RATIO`. */
+const MAX_FOLD_BYTES = 2 << 20;
+const MAX_LOG_RATIO = 4;
 
 interface TeamHeader {
   cursor: string | null;
@@ -345,20 +352,44 @@ export class Replica {
 
   /** Folds the copies that need it, and adds the changed copies to the batch. */
   async flush(): Promise<void> {
-    const folded = [...this.dirtyCopies].filter(([copy]) => copy.needsFold());
-    const keys = folded.flatMap(([copy]) => copy.getSegmentKeys());
-    const segments = keys.length > 0 ? await this.store.readSegments(keys) : [];
-    let position = 0;
-    for (const [copy, { patient }] of folded) {
-      const rows = segments.slice(position, (position += copy.header.segmentCount));
-      copy.replaceRecords(this.decodeUnpurgedRecords(patient, copy, rows), this.batch);
+    const folded = this.selectFolds();
+    for (let start = 0; start < folded.length; start += MAX_FOLDS_PER_READ) {
+      await this.foldCopies(folded.slice(start, start + MAX_FOLDS_PER_READ));
     }
     for (const [copy, entry] of this.dirtyCopies) {
       copy.writeSegment(this.batch);
       this.index.putEntry(entry);
+      if (this.dirtyCopies.size > MAX_FOLDS_PER_READ && isTimeSliceOver()) {
+        await yieldToEventLoop();
+      }
     }
     this.index.writeRows(this.batch);
     this.dirtyCopies.clear();
+  }
+
+  private selectFolds(): [PatientCopy, CopyEntry][] {
+    const folded: [PatientCopy, CopyEntry][] = [];
+    let byteCount = 0;
+    for (const [copy, entry] of this.dirtyCopies) {
+      if (copy.needsFold(byteCount < MAX_FOLD_BYTES ? 1 : MAX_LOG_RATIO)) {
+        byteCount += copy.header.baseBytes + copy.header.changeBytes;
+        folded.push([copy, entry]);
+      }
+    }
+    return folded;
+  }
+
+  private async foldCopies(copies: readonly [PatientCopy, CopyEntry][]): Promise<void> {
+    const keys = copies.flatMap(([copy]) => copy.getSegmentKeys());
+    const segments = keys.length > 0 ? await this.store.readSegments(keys) : [];
+    let position = 0;
+    for (const [copy, { patient }] of copies) {
+      const rows = segments.slice(position, (position += copy.header.segmentCount));
+      copy.replaceRecords(this.decodeUnpurgedRecords(patient, copy, rows), this.batch);
+      if (isTimeSliceOver()) {
+        await yieldToEventLoop();
+      }
+    }
   }
 
   /** A copy's segments hold a purged record until the commit of its fold. */

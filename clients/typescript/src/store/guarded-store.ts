@@ -38,6 +38,10 @@ export class GuardedStore implements Store {
     return this.store.isErasureComplete?.() ?? false;
   }
 
+  async awaitBackgroundErasure(): Promise<void> {
+    await this.store.awaitBackgroundErasure?.();
+  }
+
   async completeErasure(): Promise<void> {
     const completeErasure = this.store.completeErasure?.bind(this.store);
     if (completeErasure && !this.isErasureComplete()) {

@@ -47,7 +47,8 @@ export class SqliteTables {
     );
   }
 
-  writeBatch(batch: WriteBatch): void {
+  /** @param zeroesPages whether `secure_delete` is on */
+  writeBatch(batch: WriteBatch, zeroesPages: boolean): void {
     for (const table of TABLES) {
       const put = this.preparePut(table);
       const [remove, removeOld] = this.listNames(table).map((name) => this.prepareRemove(name));
@@ -60,8 +61,8 @@ export class SqliteTables {
         }
       }
     }
-    // A commit between two steps can free pages without zeroing them, which a later step reuses.
-    if (batch.erasesData || this.isRewriteRunning()) {
+    // A later step would reuse the pages that a commit between two steps frees without zeroing them.
+    if (batch.erasesData || (!zeroesPages && this.isRewriteRunning())) {
       this.driver.executeScript(`PRAGMA user_version = ${REWRITE_DUE}`);
     }
   }
@@ -85,7 +86,11 @@ export class SqliteTables {
     }
   }
 
-  private isRewriteRunning(): boolean {
+  getFileBytes(): number {
+    return this.readPragma('page_count') * this.readPragma('page_size');
+  }
+
+  isRewriteRunning(): boolean {
     return this.hasTable('filler') || TABLES.some((name) => this.hasTable(`old_${name}`));
   }
 

@@ -78,6 +78,12 @@ export interface Store {
    */
   isErasureComplete?(): boolean;
 
+  /**
+   * Resolves when the erasure that runs between the store's calls has ended or failed. Unlike the other
+   * calls, it can overlap any of them, and has no timeout.
+   */
+  awaitBackgroundErasure?(): Promise<void>;
+
   /** Finishes a pending erasure now, or rejects, which fails the `sync` that has called it. */
   completeErasure?(): Promise<void>;
 

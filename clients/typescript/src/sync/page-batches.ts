@@ -1,7 +1,13 @@
+import { isTimeSliceOver, yieldToEventLoop } from '../event-loop.js';
 import type { Page } from '../protocol/events.js';
 
 /** A batch ends when the next page has not arrived after this time. */
 const MAX_PAGE_DELAY_MILLIS = 20;
+/** The sync of a commit and its checkpoint block the thread, in proportion to its changes. */
+const MAX_EVENT_COUNT = 40_000;
+const MAX_UNSLICED_BYTES = 16 << 10;
+/** States share no rows, so a large batch of them only makes its commit block the thread for longer. */
+const STATE_WEIGHT = 4;
 
 /**
  * Groups the pages that have already arrived, so that they share one transaction. A transaction
@@ -21,9 +27,18 @@ export async function* batchPages(
     for (let first; !(first = await (pending ?? pages.next())).done;) {
       pending = undefined;
       let page = first.value;
-      let { byteCount } = page;
+      let byteCount = getWeightedBytes(page);
+      let eventCount = page.events.length;
       const batch = [page];
-      while (page.hasMore && page.events[0]?.type !== 'remove' && byteCount < maxBytes) {
+      while (
+        page.hasMore &&
+        page.events[0]?.type !== 'remove' &&
+        byteCount < maxBytes &&
+        eventCount < MAX_EVENT_COUNT
+      ) {
+        if (isTimeSliceOver()) {
+          await yieldToEventLoop();
+        }
         const next = pages.next();
         const nextPage = await pollPage(next);
         if (!nextPage) {
@@ -31,7 +46,11 @@ export async function* batchPages(
           break;
         }
         batch.push((page = nextPage));
-        byteCount += page.byteCount;
+        byteCount += getWeightedBytes(page);
+        eventCount += page.events.length;
+      }
+      if (byteCount > MAX_UNSLICED_BYTES && isTimeSliceOver()) {
+        await yieldToEventLoop();
       }
       yield batch;
     }
@@ -39,6 +58,10 @@ export async function* batchPages(
     // Not awaited, because it is queued behind a pending read.
     void pages.return(undefined);
   }
+}
+
+function getWeightedBytes({ events, byteCount }: Page): number {
+  return events[events.length - 1]?.type === 'state' ? STATE_WEIGHT * byteCount : byteCount;
 }
 
 /** Returns the page of `next`, or undefined if it fails, ends the stream or takes too long. */

@@ -1,4 +1,5 @@
 import { StoreError } from '../errors.js';
+import { isTimeSliceOver, yieldToEventLoop } from '../event-loop.js';
 import type { DeferrableAction } from '../local/local-database.js';
 import type { LocalState } from '../local/local-state.js';
 import type { RequestTime } from '../local/offline-clock.js';
@@ -100,10 +101,13 @@ export class PageWriter {
     return pages.some(hasAllRemovals) ? null : (pages[pages.length - 1]?.cursor ?? null);
   }
 
-  private applyPages(state: LocalState, pages: readonly Page[]): PageResult[] {
-    const results = [];
+  private async applyPages(state: LocalState, pages: readonly Page[]): Promise<PageResult[]> {
+    const results: PageResult[] = [];
     let { cursor } = this;
     for (const page of pages) {
+      if (results.length > 0 && isTimeSliceOver()) {
+        await yieldToEventLoop();
+      }
       // A wiped store has the same cursor as a first pull.
       const outcome: PageOutcome =
         this.resumeCount === this.attempt.database.resumeCount

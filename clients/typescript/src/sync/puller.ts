@@ -61,6 +61,7 @@ export async function pullTeam(
   }
   const writer = pull.latePage?.writer ?? newWriter;
   const requestCursor = writer.cursor;
+  const wasStoreErased = database.isStoreErased();
   // It is read after the cursor, so it covers each removal that the cursor would confirm. After a
   // gap, the store has a copy but no cursor.
   const isErasurePending =
@@ -156,7 +157,14 @@ export async function pullTeam(
         if (!page.hasMore) {
           route.forgetRedirect();
           if (hasUnconfirmedPurge || !request.follow) {
-            return hasUnconfirmedPurge || follow ? 'incomplete' : 'current';
+            if (follow) {
+              return 'incomplete';
+            }
+            // The next request confirms what this one could not.
+            const canConfirm =
+              (hasUnconfirmedPurge || (isErasurePending && !wasStoreErased)) &&
+              (await awaitErasure(attempt));
+            return hasUnconfirmedPurge || canConfirm ? 'incomplete' : 'current';
           }
           if (
             (isErasurePending && !(await database.isErasurePending())) ||
@@ -247,6 +255,12 @@ function isMissingChanges({ database }: Attempt, team: string): Promise<boolean>
 }
 
 /** A pull without a cursor confirms the removal of a team, at once or in a later session. */
-async function getRemovalOutcome({ database }: Attempt): Promise<PullOutcome> {
-  return (await database.isErasurePending()) ? 'removed' : 'incomplete';
+async function getRemovalOutcome(attempt: Attempt): Promise<PullOutcome> {
+  return (await awaitErasure(attempt)) ? 'incomplete' : 'removed';
+}
+
+/** Returns whether a pull can now confirm removals. */
+async function awaitErasure({ database }: Attempt): Promise<boolean> {
+  await database.awaitBackgroundErasure();
+  return !(await database.isErasurePending());
 }

@@ -10,5 +10,6 @@ const batch = new WriteBatch();
 batch.segments.set(key, null);
 batch.erasesData = true;
 await store.commit(batch);
+await store.awaitBackgroundErasure();
 assert.ok(store.isErasureComplete());
 process.stdout.write(String(process.resourceUsage().maxRSS * 1024 - initialBytes));

@@ -10,9 +10,10 @@ import {
 } from 'node:fs';
 import { dirname, join } from 'node:path';
 import { it } from 'node:test';
+import { yieldToEventLoop } from '../../dist/event-loop.js';
 import { DiskSpace } from '../../dist/store/disk-space.js';
 import { WriteBatch } from '../../dist/store/store.js';
-import { createTemporaryDirectory } from './files.js';
+import { findTextInFiles, createTemporaryDirectory } from './files.js';
 import { assertContent, getReleasedFile, RELEASES } from './released-content.js';
 import { inspectStore } from './released-store.js';
 
@@ -72,10 +73,17 @@ async function fillStore(store, rowCount) {
   return keys;
 }
 
-function eraseRow(store, key) {
+async function eraseRow(store, key) {
   const batch = createBatch([key], null);
   batch.metadata.set(key, null);
-  return store.commit(batch);
+  await store.commit(batch);
+  await store.awaitBackgroundErasure();
+}
+
+/** Gives the store the opportunity to finish a pending erasure. */
+async function commitEmptyBatch(store) {
+  await store.commit(new WriteBatch());
+  await store.awaitBackgroundErasure();
 }
 
 /** Defines the tests that the store must pass on each SQLite driver. */
@@ -210,7 +218,7 @@ export function defineSqliteTests(openStore) {
       await store.close();
       store = await openStore(path);
       assert.equal(store.isErasureComplete(), false);
-      await store.commit(new WriteBatch());
+      await commitEmptyBatch(store);
       assert.equal(store.isErasureComplete(), true);
       assert.ok(!hasText(path, `<${firstKey}>`) && !hasText(path, `<${secondKey}>`));
       assert.deepEqual(await store.readSegments([replacedKey, ...keys]), expected);
@@ -244,10 +252,69 @@ export function defineSqliteTests(openStore) {
       await store.commit(createBatch([keys[round]], Buffer.alloc(4100 + getRandom(9000), 1)));
       remainingStepCount = Infinity;
       store.nextMaintenanceMillis = 0;
-      await store.commit(new WriteBatch());
+      await commitEmptyBatch(store);
 
       assert.deepEqual([store.isErasureComplete(), hasText(path, text)], [true, false], text);
     }
+  });
+
+  it('erases in the background while commits of any size run between its steps', async (context) => {
+    context.mock.method(Math, 'random', () => 0);
+    const path = createPath();
+    const store = await openStore(path);
+    context.after(() => store.close());
+    const keys = await fillStore(store, 600);
+    const { mock } = context.mock.method(store.driver, 'executeScript');
+    for (let round = 0; round < 4; round++) {
+      // The larger erasure has a transaction in slices, which zeroes no page.
+      const erasedKeys = keys.splice(0, round % 2 === 0 ? 1 : 70);
+      const batch = createBatch(erasedKeys, null);
+      erasedKeys.forEach((key) => batch.metadata.set(key, null));
+      mock.resetCalls();
+      await store.commit(batch);
+      let commitCount = 0;
+      for (; !store.isErasureComplete(); commitCount++) {
+        const start = (commitCount * 37) % 300;
+        const value = Buffer.alloc(4100 + ((commitCount * 977) % 9000), 1);
+        await store.commit(
+          createBatch(keys.slice(start, start + (commitCount % 5 ? 9 : 70)), value),
+        );
+        await yieldToEventLoop();
+      }
+
+      assert.ok(commitCount > 2, `${commitCount} commits`);
+      const rewrites = mock.calls.filter((call) => call.arguments[0].includes('TABLE filler ('));
+      assert.equal(rewrites.length, 1);
+      assert.equal(
+        findTextInFiles(
+          dirname(path),
+          erasedKeys.map((key) => `<${key}>`),
+        ),
+        undefined,
+      );
+    }
+    assert.ok((await store.readSegments(keys)).every(Boolean));
+  });
+
+  it('rolls a transaction in slices back at its timeout, and repeats it on a full disk', async (context) => {
+    const path = createPath();
+    const store = await openStore(path);
+    context.after(() => store.close());
+    const keys = Array.from({ length: 200 }, (_, index) => String(index));
+    const controller = new AbortController();
+    const abortedCommit = store.commit(createBatch(keys, Buffer.of(1)), controller.signal);
+    controller.abort();
+    await store.commit(createBatch(['later'], Buffer.of(2)));
+    await assert.rejects(abortedCommit, { name: 'AbortError' });
+    assert.deepEqual(await store.readSegments(['0', 'later']), [undefined, Buffer.of(2)]);
+
+    let sliceCount = 0;
+    injectFullDisk(store, 'writeBatch', () => ++sliceCount === 2);
+    await store.commit(createBatch(keys, Buffer.of(3)));
+    assert.deepEqual(
+      await store.readSegments(keys),
+      keys.map(() => Buffer.of(3)),
+    );
   });
 
   it('confirms only without the text of erased or uncommitted rows, across kills and full disks', async (context) => {
@@ -308,13 +375,13 @@ export function defineSqliteTests(openStore) {
         await reopenStore();
       }
       store.nextMaintenanceMillis = getRandom(2) === 0 ? 0 : Infinity;
-      await store.commit(new WriteBatch());
+      await commitEmptyBatch(store);
       if (store.isErasureComplete()) {
         assert.deepEqual(findTexts(absentKeys), [], `step ${step}`);
       }
     }
     store.nextMaintenanceMillis = 0;
-    await store.commit(new WriteBatch());
+    await commitEmptyBatch(store);
 
     assert.deepEqual(
       [store.isErasureComplete(), findTexts(absentKeys), findTexts(storedKeys)],
@@ -326,7 +393,7 @@ export function defineSqliteTests(openStore) {
     const path = createPath();
     const store = await openStore(path);
     context.after(() => store.close());
-    await store.commit(new WriteBatch());
+    await commitEmptyBatch(store);
     store.driver.executeScript('PRAGMA cache_size = 10');
     const error = createFullDiskError(store.driver);
     const writeBatch = store.tables.writeBatch.bind(store.tables);
@@ -338,7 +405,7 @@ export function defineSqliteTests(openStore) {
     await assert.rejects(store.commit(createBatch(['key'], Buffer.alloc(300_000, '<failed>'))));
 
     assert.deepEqual([store.isErasureComplete(), hasText(path, '<failed>')], [false, true]);
-    await store.commit(new WriteBatch());
+    await commitEmptyBatch(store);
     assert.deepEqual([store.isErasureComplete(), hasText(path, '<failed>')], [true, false]);
   });
 
@@ -372,7 +439,7 @@ export function defineSqliteTests(openStore) {
     assert.equal(await countSegments(), 12);
     await store.close();
     store = await openStore(path);
-    await store.commit(new WriteBatch());
+    await commitEmptyBatch(store);
 
     assert.equal(await countSegments(), 0);
     await store.close();

@@ -1,0 +1,77 @@
+// A large catch-up must leave time for the application.
+import assert from 'node:assert/strict';
+import { it } from 'node:test';
+import { openSqliteStore } from '@epochsync/client/sqlite';
+import { ByteWriter } from '../dist/protocol/bytes.js';
+import { createPageResponse, encodeFrame, encodePage } from './support/responses.js';
+import { openClient } from './support/scripted-client.js';
+import { createPath, hasText } from './support/sqlite-suite.js';
+
+const [STATE_FRAME, PAGE_END_FRAME] = [1, 3];
+const PATIENT_COUNT = 600;
+
+function encodeState(patient) {
+  const text = Buffer.from(`<${patient}>`.repeat(2000));
+  const structure = new ByteWriter().writeVarint(1).writeVarint(8).writeString('chart');
+  structure.writeString('note').writeVarint(2 * text.length + 1);
+  const records = new ByteWriter()
+    .writeVarint(structure.size)
+    .writeVarint(structure.size + text.length);
+  records.writeRaw(structure.toBytes()).writeRaw(text);
+  const state = new ByteWriter().writeString(patient).writeRaw(Uint8Array.of(1, 1, 1, 1));
+  state.writeVarint(records.size).writeVarint(0).writeRaw(records.toBytes());
+  return Buffer.from(encodeFrame(STATE_FRAME, state));
+}
+
+async function openLargeStore(context) {
+  const path = createPath();
+  const store = await openSqliteStore(path);
+  const frames = Array.from({ length: PATIENT_COUNT }, (_, index) => encodeState(`p${index}`));
+  frames.push(
+    Buffer.from(encodeFrame(PAGE_END_FRAME, new ByteWriter().writeString('all').writeVarint(0))),
+  );
+  const handlers = { pull: () => createPageResponse(Buffer.concat(frames)) };
+  return { path, store, handlers, client: await openClient(context, handlers, { store }) };
+}
+
+it('writes a large page in several tasks', async (context) => {
+  const { store, client } = await openLargeStore(context);
+  // Each reading of the clock ends the time slice.
+  let nowMillis = performance.now();
+  context.mock.method(performance, 'now', () => (nowMillis += 20));
+  let [rowCount, maxRowCount] = [0, 0];
+  const writeBatch = store.tables.writeBatch.bind(store.tables);
+  store.tables.writeBatch = (batch, zeroesPages) => {
+    maxRowCount = Math.max(maxRowCount, (rowCount += batch.segments.size));
+    setImmediate(() => (rowCount = 0));
+    writeBatch(batch, zeroesPages);
+  };
+  await client.sync();
+  assert.equal((await client.listPatients()).length, PATIENT_COUNT);
+  assert.ok(maxRowCount < PATIENT_COUNT / 4, `${maxRowCount} rows in one task`);
+});
+
+it('serves reads during an erasure, and confirms the removal in the same sync', async (context) => {
+  const { path, store, handlers, client } = await openLargeStore(context);
+  await client.sync();
+  const requests = [];
+  handlers.pull = ({ body }) => {
+    const { cursor, isErasurePending } = JSON.parse(body);
+    requests.push([cursor, isErasurePending, hasText(path, '<p7>')]);
+    const hasMore = cursor === 'all';
+    return createPageResponse(
+      encodePage({ cursor: 'removed', hasMore, removedPatients: hasMore ? ['p7'] : [] }),
+    );
+  };
+  const reads = [];
+  client.addListener('change', async () => {
+    reads.push([await client.getPatient('p7'), store.isErasureComplete()]);
+  });
+  await client.sync();
+  assert.deepEqual(reads, [[undefined, false]]);
+  assert.deepEqual(
+    requests.slice(1).map(([, isPending]) => isPending),
+    [true, false],
+  );
+  assert.deepEqual(requests.at(-1), ['removed', false, false]);
+});
