@@ -4,6 +4,7 @@ import type { JsonText, PatientView } from '@epochsync/client';
 import { html } from 'lit-html';
 import { repeat } from 'lit-html/directives/repeat.js';
 import { openNoteForm } from './note-form.js';
+import { describeFreshness } from './sync-status.js';
 import type { Tablet } from './tablet.js';
 import { getText } from './texts.js';
 import { renderWrites } from './write-list.js';
@@ -20,6 +21,7 @@ export function renderChart(tablet: Tablet, patient: string): unknown {
   return html`<article class="chart" aria-label="Chart" tabindex="-1">
     <h2>${getPatientName(view)}</h2>
     <p class="hint">${summary}</p>
+    ${view && html`<p class="hint">${describeFreshness(tablet, view)}</p>`}
     ${renderAwaitingWrites(tablet, patient)}
     <ul aria-label="Held and rejected writes">
       ${renderWrites(tablet, writes)}

@@ -8,7 +8,7 @@ import type { Tablet } from './tablet.js';
 /** Shows `draft` in the form, and focuses it. */
 export function openNoteForm(tablet: Tablet, draft: Draft): void {
   tablet.drafts.putDraft(draft);
-  tablet.selectedPatient.setValue(draft.patient);
+  tablet.selectPatient(draft.patient);
   document.getElementById(getInputId(tablet))?.focus();
 }
 

@@ -5,6 +5,7 @@ import { repeat } from 'lit-html/directives/repeat.js';
 import { getPatientName, renderChart } from './chart-view.js';
 import { renderNoteForm } from './note-form.js';
 import type { LogEntry } from './sync-log.js';
+import { renderProgress } from './sync-status.js';
 import type { Tablet } from './tablet.js';
 import { capitalizeWord } from './texts.js';
 import { renderWrites } from './write-list.js';
@@ -23,6 +24,7 @@ export function renderTablet(tablet: Tablet): unknown {
       <div>
         <h2>${title}</h2>
         <p class="hint">Tablet of ${tablet.config.user}</p>
+        ${renderProgress(tablet)}
       </div>
       <button
         class="switch"
@@ -51,7 +53,8 @@ export function renderTablet(tablet: Tablet): unknown {
 }
 
 /** A lost patient is listed for as long as it has a draft. */
-function renderPatientButtons({ views, drafts, selectedPatient }: Tablet): unknown {
+function renderPatientButtons(tablet: Tablet): unknown {
+  const { views, drafts, selectedPatient } = tablet;
   const draftPatients = drafts.getValue().flatMap(({ patient, text }) => (text ? [patient] : []));
   return repeat(
     [...new Set([...views.keys(), ...draftPatients])].sort(),
@@ -59,7 +62,7 @@ function renderPatientButtons({ views, drafts, selectedPatient }: Tablet): unkno
     (patient) =>
       html`<button
         aria-current=${patient === selectedPatient.getValue()}
-        @click=${() => selectedPatient.setValue(patient)}
+        @click=${() => tablet.selectPatient(patient)}
       >
         ${getPatientName(views.get(patient))}
         <span>

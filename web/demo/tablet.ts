@@ -2,7 +2,13 @@ import { formatError } from '#console/format.js';
 import { Poller } from '#console/poller.js';
 import { updatePage } from '#console/view.js';
 import { openIndexedDbStore, SyncClient } from '@epochsync/client';
-import type { AwaitingWrite, OperationInput, PatientView, QueuedMutation } from '@epochsync/client';
+import type {
+  AwaitingWrite,
+  OperationInput,
+  PatientView,
+  QueuedMutation,
+  TeamStatus,
+} from '@epochsync/client';
 import type { TabletConfig } from './config.js';
 import { Drafts } from './drafts.js';
 import type { Draft } from './drafts.js';
@@ -23,6 +29,11 @@ export class Tablet {
   readonly log: StoredValue<readonly LogEntry[]>;
   views: ReadonlyMap<string, PatientView> = new Map();
   writes: readonly QueuedMutation[] = [];
+  /** Whether a page has arrived since the tablet was last switched online. */
+  hasReconnected = false;
+  status: TeamStatus | undefined;
+  /** The largest `remainingChangeCount` of the current catch-up. */
+  totalChangeCount = 0;
   isSaving = false;
   errorText = '';
   private readCount = 0;
@@ -39,9 +50,11 @@ export class Tablet {
     this.drafts = new Drafts(`${storeName}/drafts`, []);
     this.log = new StoredValue<readonly LogEntry[]>(`${storeName}/log`, []);
     attachSyncLog(client, this.log, (key) => this.isBeingReplaced(key));
-    for (const name of ['change', 'result', 'notice'] as const) {
+    for (const name of ['change', 'result', 'notice', 'progress'] as const) {
       client.addListener(name, () => void this.readStore());
     }
+    client.addListener('progress', () => (this.hasReconnected = true));
+    client.addListener('error', () => void this.readStatus());
     client.addListener('result', ({ mutation, result }) => {
       const draft = this.drafts.findDraft(mutation.patient);
       if (draft?.replacedKey === mutation.key && !this.isBeingReplaced(mutation.key)) {
@@ -85,9 +98,16 @@ export class Tablet {
         this.client.startFollowing();
       } else {
         await this.client.stopFollowing();
+        this.hasReconnected = false;
       }
       this.isOnline.setValue(isOnline);
     });
+  }
+
+  /** The open chart is the first to be brought up to date. */
+  selectPatient(patient: string | null): void {
+    this.client.setPriorityPatients(patient === null ? [] : [patient]);
+    this.selectedPatient.setValue(patient);
   }
 
   /** Queues the draft for `patient`. The draft is kept if the client refuses it. */
@@ -246,8 +266,19 @@ export class Tablet {
       this.views = new Map(views.flatMap((view) => (view ? [[view.patient, view]] : [])));
       this.writes = writes.filter((write) => !isDiscarded(write));
       this.drafts.eraseDrafts(({ patient, isModified }) => !isModified && !this.views.has(patient));
-      this.selectedPatient.setValue(this.selectedPatient.getValue() ?? patients[0] ?? null);
+      this.selectPatient(this.selectedPatient.getValue() ?? patients[0] ?? null);
     }
+    await this.readStatus();
+  }
+
+  private async readStatus(): Promise<void> {
+    // The client refuses reads while its page is in the back/forward cache.
+    this.status = await this.client.getTeamStatus(this.config.team).catch(() => undefined);
+    const remainingCount = this.status?.remainingChangeCount ?? 0;
+    this.totalChangeCount = this.status?.isCurrent
+      ? 0
+      : Math.max(this.totalChangeCount, remainingCount);
+    updatePage();
   }
 }
 

@@ -96,6 +96,35 @@ it("shows each tablet only its team's patients", async () => {
   await waitForPatients(south, ['p-103', 'p-104', 'p-105']);
 });
 
+it('shows the time of an offline chart, and the progress of its catch-up', async () => {
+  await selectPatient(north, 'p-103');
+  await north.getByLabel('Chart').getByText('Live').waitFor();
+  await setOnline(north, false);
+  await north
+    .getByLabel('Chart')
+    .getByText(/As of \w+ \d+:\d\d/)
+    .waitFor();
+  await writeNote(south, 'p-103', 'Written while North was offline.');
+  await waitForLogEntry(south, /note for p-103 is saved/);
+
+  const delayedRoutes = [];
+  const isNorthPull = ({ pathname }) => pathname === '/v1/teams/north/pull';
+  await page.route(isNorthPull, (route) =>
+    route.request().postData()?.includes('priorityPatients')
+      ? route.continue()
+      : delayedRoutes.push(route),
+  );
+  await setOnline(north, true);
+  await north.getByLabel('Chart').getByText('Written while North was offline.').waitFor();
+  await north.getByRole('progressbar', { name: '0 of 1 change' }).waitFor();
+
+  await waitUntil(() => assert.equal(delayedRoutes.length, 1));
+  await delayedRoutes[0].continue();
+  await page.unroute(isNorthPull);
+  await north.getByLabel('Chart').getByText('Live').waitFor();
+  assert.equal(await north.getByRole('progressbar').count(), 0);
+});
+
 it('explains what was removed, gained and held after a reconnection', async () => {
   await setOnline(north, false);
   await writeNote(north, 'p-101', HELD_NOTE);
