@@ -15,7 +15,7 @@ and with the new classes. All hashes were equal. It could not construct `Command
 | Look up each constant's tag when encoding | Rejected. Handwritten codecs pack ordinals into bit fields on the write path, and would need a table each. |
 | The tag must equal the ordinal | Chosen. It costs nothing at run time, and a reordering fails the build. A constant can never be deleted. |
 
-The enums of `consensus` have no tags, because that module does not depend on `protocol`.
+The enums of `consensus` have no tags, because that module does not depend on `protocol`. `EnumOrderTest` pins their order.
 
 ## Layers
 
@@ -51,3 +51,9 @@ The server converted changes to states for the clients of 0.1.0 and 0.2.0, and e
 The first plan was to treat such a client like one without a token, which gets only removals. That fails when the whole team must be resynced. A resync without a state makes a 0.3.0 client
 [erase the writes that it keeps for a replay](bug-old-clients-erase-at-resync-page.md), and withholding the resync leaves it showing patients that it may have lost. So that one page keeps its states, and the next pull is refused.
 In one run outside CI, the Java client of 0.3.0 synced with a node of 0.4.0. After the upgrade of that node, it pushed a note, lost a reassigned patient, followed a resync and a revoke, and reported the 503 with its cause.
+
+## Modes
+
+`ClusterNode` had three nested checks of whether a service may be used. They are now one ordered `ClusterMode`, and each service names its first mode.
+A declaration on each route was rejected. A route reaches the cluster only through a service, which it fetches for each request and batch item, so a second declaration could only disagree.
+The shards still check for a closed cluster themselves, because it can close during a stream.

@@ -143,10 +143,7 @@ public final class ClusterNode {
   /** Returns the ID of the cluster's history, or null while this node refuses tablets. */
   public @Nullable String findOpenHistoryId() {
     HistoryRecord history = getHistory();
-    return joinedNode == null
-            || !cloneDecision.isDone()
-            || undeclaredRestore != null
-            || history.isClosed()
+    return getMode().precedes(ClusterMode.RESTORING) || history.isClosed()
         ? null
         : history.formatId();
   }
@@ -175,7 +172,7 @@ public final class ClusterNode {
   }
 
   public SyncService getSyncService() {
-    SyncService service = getConsistentDataPlane().getSyncService();
+    SyncService service = getDataPlane(ClusterMode.CLOSED).getSyncService();
     if (readiness.isIsolated()) {
       throw new ApiException(ErrorCode.UNAVAILABLE, getReadiness().reason());
     }
@@ -183,19 +180,19 @@ public final class ClusterNode {
   }
 
   public AdminService getAdminService() {
-    return getRestoredDataPlane().getAdminService();
+    return getDataPlane(ClusterMode.INCONSISTENT).getAdminService();
   }
 
   public ReportService getReportService() {
-    return getRestoredDataPlane().getReportService();
+    return getDataPlane(ClusterMode.INCONSISTENT).getReportService();
   }
 
   public ExportService getExportService() {
-    return getJoinedNode().getDataPlane().getExportService();
+    return getDataPlane(ClusterMode.DECLARING_RESTORE).getExportService();
   }
 
   public HeldWriteService getHeldWriteService() {
-    return getConsistentDataPlane().getHeldWriteService();
+    return getDataPlane(ClusterMode.CLOSED).getHeldWriteService();
   }
 
   public ClusterService getClusterService() {
@@ -233,37 +230,49 @@ public final class ClusterNode {
             loop::execute);
   }
 
-  /**
-   * A restore writes partitions one by one, so nothing else may use them before its end. Until a
-   * declaration is committed, the shards do not know that the cluster is closed.
-   */
-  private DataPlane getRestoredDataPlane() {
-    if (undeclaredRestore != null) {
-      throw new ApiException(
-          ErrorCode.UNAVAILABLE,
-          "the cluster is closed after a restore, whose declaration waits for the controller");
+  private ClusterMode getMode() {
+    if (joinedNode == null) {
+      return ClusterMode.JOINING;
+    } else if (undeclaredRestore != null) {
+      return ClusterMode.DECLARING_RESTORE;
+    } else if (!cloneDecision.isDone()) {
+      return ClusterMode.CHECKING_FILES;
+    } else if (requireNonNull(stateCache).getState().isAwaitingRestore()) {
+      return ClusterMode.RESTORING;
+    } else if (findInconsistency() != null) {
+      return ClusterMode.INCONSISTENT;
     }
-    DataPlane dataPlane = getJoinedNode().getDataPlane();
-    if (!cloneDecision.isDone()) {
-      throw new ApiException(
-          ErrorCode.UNAVAILABLE,
-          "the node's files are copies, and too few other nodes have shown whether the cluster was restored");
-    }
-    if (requireNonNull(stateCache).getState().isAwaitingRestore()) {
-      throw OriginRecord.createUnfinishedError();
-    }
-    return dataPlane;
+    return getHistory().isClosed() ? ClusterMode.CLOSED : ClusterMode.OPEN;
   }
 
-  /** Partitions that disagree would acknowledge a change without effect. */
-  private DataPlane getConsistentDataPlane() {
-    DataPlane dataPlane = getRestoredDataPlane();
-    StateCache cache = requireNonNull(stateCache);
-    InconsistencyRecord inconsistency = cache.getLosses().findInconsistency(cache.getState());
-    if (inconsistency != null) {
-      throw new ApiException(ErrorCode.UNAVAILABLE, inconsistency.describeRefusal());
+  /** Throws the refusal of the current mode if that precedes {@code firstMode}. */
+  private DataPlane getDataPlane(ClusterMode firstMode) {
+    ClusterMode mode = getMode();
+    if (!mode.precedes(firstMode)) {
+      return getJoinedNode().getDataPlane();
     }
-    return dataPlane;
+    throw switch (mode) {
+      case JOINING -> new ApiException(ErrorCode.UNAVAILABLE, getReadiness().reason());
+      case DECLARING_RESTORE ->
+          new ApiException(
+              ErrorCode.UNAVAILABLE,
+              "the cluster is closed after a restore, whose declaration waits for the controller");
+      case CHECKING_FILES ->
+          new ApiException(
+              ErrorCode.UNAVAILABLE,
+              "the node's files are copies, and too few other nodes have shown whether the cluster was restored");
+      case RESTORING -> OriginRecord.createUnfinishedError();
+      case INCONSISTENT ->
+          new ApiException(
+              ErrorCode.UNAVAILABLE, requireNonNull(findInconsistency()).describeRefusal());
+      case CLOSED -> HistoryRecord.createClosedError();
+      case OPEN -> new IllegalStateException("no mode follows " + mode);
+    };
+  }
+
+  private @Nullable InconsistencyRecord findInconsistency() {
+    StateCache cache = requireNonNull(stateCache);
+    return cache.getLosses().findInconsistency(cache.getState());
   }
 
   private JoinedNode getJoinedNode() {

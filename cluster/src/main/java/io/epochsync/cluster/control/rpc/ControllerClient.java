@@ -13,6 +13,7 @@ import io.epochsync.consensus.PeerRpc;
 import io.epochsync.consensus.RaftGroup;
 import io.epochsync.consensus.RaftHost;
 import io.epochsync.consensus.UnavailableException;
+import io.epochsync.consensus.runtime.Backoff;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.recovery.ClusterManifest;
@@ -42,7 +43,12 @@ public final class ControllerClient {
       ControllerRequest.Type type,
       byte[] body,
       long deadlineMillis,
-      CompletableFuture<ByteReader> result) {}
+      int failureCount,
+      CompletableFuture<ByteReader> result) {
+    Call addFailure() {
+      return new Call(type, body, deadlineMillis, failureCount + 1, result);
+    }
+  }
 
   private static final long ATTEMPT_TIMEOUT_MILLIS = 1_500;
 
@@ -53,7 +59,6 @@ public final class ControllerClient {
   static final long CALL_TIMEOUT_MILLIS = 5_000;
 
   private static final long STATUS_TIMEOUT_MILLIS = 2_000;
-  private static final long RETRY_MILLIS = 50;
 
   private final EventLoop loop;
   private final PeerRpc rpc;
@@ -171,6 +176,7 @@ public final class ControllerClient {
             type,
             body.toByteArray(),
             loop.getMonotonicMillis() + timeoutMillis,
+            0,
             new CompletableFuture<>());
     attemptCall(call);
     return call.result();
@@ -271,7 +277,8 @@ public final class ControllerClient {
       leaderNode = suggestedNode;
     }
     if (loop.getMonotonicMillis() < call.deadlineMillis()) {
-      loop.schedule(RETRY_MILLIS, () -> attemptCall(call));
+      Call retry = call.addFailure();
+      loop.schedule(Backoff.REQUEST.getDelayMillis(retry.failureCount()), () -> attemptCall(retry));
     } else {
       call.result()
           .completeExceptionally(
