@@ -1790,7 +1790,7 @@ components:
       properties:
         level: {type: integer, minimum: 1}
       examples:
-        - {level: 4}
+        - {level: 5}
     Cluster:
       type: object
       required: [clusterId, isCurrent, reportingNode, isSettled, replicationFactor, teamCount, signingKeyId, featureLevel, history, isClosed, warnings, nodes, controller, partitions]
