@@ -13,6 +13,7 @@ on real processes. An audit of every timeout and retry in `consensus` and `clust
 | A follower's syncs take 1.5 s | Its pulls, which asked for one lease after another and kept their pages' memory | The third late lease in a row fails. That also bounds the reads of the export. | The same |
 | A learner's syncs take 0.5 s | Its promotion, and so a repair. It had to be within one heartbeat interval of the commit index. | It gets two of its syncs more. | `SlowDiskTest` of `consensus` |
 | All syncs take 1.5 s | A planned transfer, whose timeout was 1 s | The timeout includes six syncs. | The same |
+| All syncs take 2.2 s | Handoffs of several chunks while others waited. Each gave up its memory after 2 s, before it had learned where to continue. | That time doubles at each stall. | `SlowHandoffTest` |
 | The link from a node to the controller's leader is cut | The repair of the partitions that it led. It counted as dead, so their reports never arrived. | A follower of the controller relays. After the replacement timeout, replicas leave one end of any cut link. | `BlockedRepairTest`, `MembershipTest` |
 | A node is isolated | Nothing, but it held each call for 8 to 14.7 s. | After 2.5 s without a serving replica's peers, it fails waiting and new calls. | `RoutedCallTest` |
 

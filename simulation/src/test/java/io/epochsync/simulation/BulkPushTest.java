@@ -70,6 +70,33 @@ final class BulkPushTest {
     assertThat(startedCount).isLessThanOrEqualTo(PUSH_COUNT / 5);
   }
 
+  /** At the smallest limit, each push takes a round trip of 50 ms by itself. */
+  @Test
+  void distantReplicasDoNotKeepTheLimitAtItsMinimum() {
+    Scenario scenario = new Scenario(1);
+    IntStream.range(0, PUSH_COUNT).forEach(index -> scenario.importPatient("p" + index, "north"));
+    scenario.cluster.getNetwork().setMachineDelay(scenario.leader.getMachine(), 25);
+    scenario.scheduler.runFor(60_000);
+    for (int index = 0; index < 300; index++) {
+      String record = "live" + index;
+      scenario.scheduler.scheduleMillis(
+          20L * index, () -> scenario.pushRecord(scenario.leader, "p0", record));
+    }
+    scenario.scheduler.runFor(500);
+    long startMillis = scenario.scheduler.getTimeMillis();
+
+    IntStream.range(0, PUSH_COUNT)
+        .mapToObj(
+            index ->
+                scenario.cluster.pushMutations(
+                    scenario.leader, Scenario.NURSE, createMutations("p" + index).subList(0, 3)))
+        .toList()
+        .forEach(scenario::awaitResult);
+
+    assertThat(scenario.scheduler.getTimeMillis() - startMillis)
+        .isLessThan(PUSH_COUNT * 50 * 2 / 3);
+  }
+
   private static void setFollowerLogsSuspended(Scenario scenario, boolean isSuspended) {
     for (SimulatedNode node : scenario.cluster.getNodes()) {
       if (node != scenario.leader) {

@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.epochsync.consensus.ReplicatedStateMachine.SnapshotSink;
 import io.epochsync.consensus.log.GroupLog;
 import io.epochsync.consensus.raft.SnapshotRequest.Outcome;
+import io.epochsync.consensus.runtime.Failures;
 import io.epochsync.consensus.runtime.Futures;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -47,21 +48,26 @@ final class SnapshotReceiver {
 
   CompletableFuture<Outcome> handleRequest(SnapshotRequest request) {
     boolean isSameTransfer = request.transferId() == transferId;
-    if (isSameTransfer && request.sequence() == sequence) {
+    if (isSameTransfer && request.sequence() <= sequence) {
       return lastStep;
     }
-    boolean isExpected =
-        isSameTransfer
-            ? sink != null && request.sequence() == sequence + 1
-            : request.sequence() == 0;
-    if (!isExpected || !lastStep.isDone() || !replica.isFollowing()) {
+    boolean isAcceptable =
+        isSameTransfer ? sink != null : request.sequence() == 0 && lastStep.isDone();
+    if (!isAcceptable || !replica.isFollowing()) {
       return completedFuture(Outcome.REFUSED);
     }
+    if (isSameTransfer && request.sequence() > sequence + 1) {
+      return Failures.createUnavailable("chunk " + (sequence + 1) + " has not arrived");
+    }
+
     transferId = request.transferId();
     index = request.position().index();
     sequence = request.sequence();
     requestMillis = context.getActiveMillis();
-    lastStep = runStep(request);
+    lastStep =
+        isSameTransfer
+            ? lastStep.thenCompose(previous -> runQueuedStep(request, previous))
+            : runStep(request);
     return lastStep;
   }
 
@@ -87,6 +93,15 @@ final class SnapshotReceiver {
     }
   }
 
+  private CompletableFuture<Outcome> runQueuedStep(SnapshotRequest request, Outcome previous) {
+    if (previous != Outcome.CONTINUE) {
+      return completedFuture(previous);
+    }
+    return sink != null && replica.isFollowing()
+        ? runStep(request)
+        : completedFuture(Outcome.REFUSED);
+  }
+
   private CompletableFuture<Outcome> runStep(SnapshotRequest request) {
     // A log that has the position must be kept: it may have acknowledged the entries after it.
     if (index <= log.getCommitIndex()
@@ -95,7 +110,7 @@ final class SnapshotReceiver {
       abort();
       return completedFuture(Outcome.COMPLETE);
     }
-    if (sequence == 0) {
+    if (request.sequence() == 0) {
       abort();
       sink = replica.getStateMachine().receiveSnapshot();
       return completedFuture(Outcome.CONTINUE);

@@ -9,6 +9,8 @@ import io.epochsync.consensus.log.GroupLog;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
 import java.util.OptionalLong;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -16,12 +18,14 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Sends a leader's current state to one member, one chunk at a time. It owns a slot of the {@link
- * SnapshotThrottle}, and repeats a failed step until it is cancelled. Owned by the event loop.
+ * Sends a leader's current state to one member, a window of chunks at a time. It owns a slot of the
+ * {@link SnapshotThrottle}, and repeats a failed step until it is cancelled. Owned by the event
+ * loop.
  */
 final class SnapshotSender {
   private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotSender.class);
   private static final int MAX_TIMEOUT_FACTOR = 16;
+  private static final int WINDOW_CHUNKS = 4;
   private static final long WARNING_INTERVAL_MILLIS = 60_000;
 
   private final HostContext context;
@@ -29,10 +33,14 @@ final class SnapshotSender {
   private final Replica replica;
   private final Member target;
   private final Consumer<OptionalLong> onEnded;
+  private final SortedSet<Integer> unacknowledgedSequences = new TreeSet<>();
   private @Nullable SnapshotSource source;
+  private @Nullable SnapshotRequest lastRequest;
   private CompletableFuture<?> lastRead = completedFuture(null);
   private long index;
   private long nextWarningMillis = Long.MIN_VALUE;
+  private boolean isReading;
+  private boolean isExhausted;
   private boolean isEnded;
 
   /**
@@ -80,7 +88,7 @@ final class SnapshotSender {
     source = opened;
     LOGGER.info(
         "Group {} sends its state at index {} to node {}.", log.getGroup(), index, target.node());
-    send(
+    startRequest(
         new SnapshotRequest(
             log.getGroup(),
             target,
@@ -88,15 +96,22 @@ final class SnapshotSender {
             0,
             log.getPosition(index),
             log.getConfigurationAt(index),
-            new byte[0]),
-        1);
+            new byte[0]));
+  }
+
+  private void startRequest(SnapshotRequest request) {
+    lastRequest = request;
+    unacknowledgedSequences.add(request.sequence());
+    send(request, 1);
   }
 
   private void send(SnapshotRequest request, int timeoutFactor) {
     if (isEnded) {
       return;
     }
-    long timeoutMillis = timeoutFactor * context.config().electionTimeoutMillis();
+    // A chunk waits for the link and the disk behind the others of its window.
+    long timeoutMillis =
+        context.config().electionTimeoutMillis() * timeoutFactor * unacknowledgedSequences.size();
     Futures.continueOnLoop(
         loop,
         context
@@ -110,7 +125,10 @@ final class SnapshotSender {
             .thenApply(SnapshotRequest.Outcome::decode),
         outcome -> {
           switch (outcome) {
-            case CONTINUE -> sendNextChunk(request);
+            case CONTINUE -> {
+              unacknowledgedSequences.remove(request.sequence());
+              sendNextChunk();
+            }
             case COMPLETE -> end(OptionalLong.of(index));
             case REFUSED -> end(OptionalLong.empty());
           }
@@ -135,10 +153,23 @@ final class SnapshotSender {
         () -> send(request, Math.min(2 * timeoutFactor, MAX_TIMEOUT_FACTOR)));
   }
 
-  private void sendNextChunk(SnapshotRequest previous) {
-    if (isEnded) {
+  private void sendNextChunk() {
+    if (isEnded || isReading) {
       return;
     }
+    SnapshotRequest previous = requireNonNull(lastRequest);
+    if (isExhausted) {
+      if (unacknowledgedSequences.isEmpty()) {
+        startRequest(previous.createNext(new byte[0]));
+      }
+    } else if (unacknowledgedSequences.isEmpty()
+        || previous.sequence() + 1 < unacknowledgedSequences.first() + WINDOW_CHUNKS) {
+      readChunkAfter(previous);
+    }
+  }
+
+  private void readChunkAfter(SnapshotRequest previous) {
+    isReading = true;
     CompletableFuture<byte[]> read = requireNonNull(source).readChunk();
     lastRead = read;
     Futures.continueOnLoop(
@@ -147,7 +178,14 @@ final class SnapshotSender {
         chunk ->
             loop.schedule(
                 context.snapshotThrottle().reserveBytes(chunk.length, loop.getMonotonicMillis()),
-                () -> send(previous.createNext(chunk), 1)),
+                () -> {
+                  isReading = false;
+                  isExhausted = chunk.length == 0;
+                  if (!isExhausted) {
+                    startRequest(previous.createNext(chunk));
+                  }
+                  sendNextChunk();
+                }),
         this::onSourceFailure);
   }
 

@@ -43,6 +43,20 @@ final class CompactionTest {
   }
 
   @Test
+  void chunksOfASnapshotShareARoundTrip() {
+    follower.machine.cutPower();
+    writeLogLimits(cluster, 5);
+    cluster.network.setMachineDelay(follower.machine, 100);
+    follower.start();
+    HashChainStateMachine receiver = follower.getStateMachine();
+    cluster.waitUntil("a chunk has arrived", () -> receiver.receivedChunkCount > 0);
+
+    cluster.scheduler.runFor(350);
+
+    assertThat(receiver.installCount).isOne();
+  }
+
+  @Test
   void throttledSnapshotFinishesUnderWrites() {
     TestCluster throttled =
         new TestCluster(

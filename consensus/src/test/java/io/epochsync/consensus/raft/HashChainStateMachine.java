@@ -28,6 +28,7 @@ final class HashChainStateMachine implements ReplicatedStateMachine {
   private State state;
   private long durableIndex;
   int installCount;
+  int receivedChunkCount;
   int flushCount;
   boolean isFlushBlocked;
   boolean isApplyBlocked;
@@ -130,6 +131,7 @@ final class HashChainStateMachine implements ReplicatedStateMachine {
 
       @Override
       public CompletableFuture<Void> writeChunk(byte[] chunk) {
+        receivedChunkCount++;
         return runInBackground(() -> chunks.add(State.decode(chunk)));
       }
 

@@ -4,7 +4,9 @@ package io.epochsync.cluster.data.admission;
  * The bytes of bulk writes that a shard parses or commits at a time. Live writes commit behind
  * them, so the limit grows while live writes are fast, and shrinks while they are slow. It also
  * grows while the backlog drains too slowly, because the network or other work can make live writes
- * slow at any limit. See journal/push-admission.md. Owned by the event loop.
+ * slow at any limit. Its latency targets rise with the fastest recent commit, because no limit
+ * shortens the round trip between distant replicas. See journal/push-admission.md. Owned by the
+ * event loop.
  */
 final class BulkLimit {
   static final long MIN_BYTES = 32 << 10;
@@ -30,10 +32,16 @@ final class BulkLimit {
   /** Without samples for this long, the node has no live pushes. */
   private static final long LIVE_PUSH_MEMORY_MILLIS = 2_000;
 
+  /** The base latency is that of the fastest commit in this period or in the previous one. */
+  private static final long BASE_PERIOD_MILLIS = 30_000;
+
   private static final double STEP = 1.25;
 
   private double limitBytes = MIN_BYTES;
   private long lastLivePushMillis = Long.MIN_VALUE / 2;
+  private long basePeriodStartMillis = Long.MIN_VALUE / 2;
+  private long periodMinCommitMillis;
+  private long baseMillis;
   private int fastCount;
   private int slowCount;
   private int excessiveCount;
@@ -49,11 +57,23 @@ final class BulkLimit {
     return hasLivePushes;
   }
 
+  /** Records that a log entry has committed {@code latencyMillis} after its proposal. */
+  void recordCommit(long nowMillis, long latencyMillis) {
+    if (nowMillis - basePeriodStartMillis >= BASE_PERIOD_MILLIS) {
+      boolean isConsecutive = nowMillis - basePeriodStartMillis < 2 * BASE_PERIOD_MILLIS;
+      baseMillis = isConsecutive ? periodMinCommitMillis : latencyMillis;
+      periodMinCommitMillis = latencyMillis;
+      basePeriodStartMillis = nowMillis;
+    }
+    periodMinCommitMillis = Math.min(periodMinCommitMillis, latencyMillis);
+    baseMillis = Math.min(baseMillis, latencyMillis);
+  }
+
   void recordLivePush(long nowMillis, long delayMillis) {
     lastLivePushMillis = nowMillis;
     hasLivePushes = true;
-    excessiveCount += delayMillis > MAX_DELAY_MILLIS ? 1 : 0;
-    if (delayMillis > TARGET_DELAY_MILLIS) {
+    excessiveCount += delayMillis > Math.max(MAX_DELAY_MILLIS, 3 * baseMillis) ? 1 : 0;
+    if (delayMillis > Math.max(TARGET_DELAY_MILLIS, baseMillis * 3 / 2)) {
       slowCount++;
     } else {
       fastCount++;

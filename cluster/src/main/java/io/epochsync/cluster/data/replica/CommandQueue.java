@@ -379,7 +379,8 @@ public final class CommandQueue {
     if (commands.isEmpty()) {
       return;
     }
-    lastProposalMillis = loop.getMonotonicMillis();
+    long proposalMillis = loop.getMonotonicMillis();
+    lastProposalMillis = proposalMillis;
     byte[] payload = LogEntry.encode(replica.getWriteLevel(), timeMillis, commands);
     uncommittedCount++;
     CompletableFuture<Object> proposal = replica.getGroup().propose(payload);
@@ -391,6 +392,7 @@ public final class CommandQueue {
         loop,
         proposal,
         results -> {
+          bulkWrites.recordCommit(proposalMillis);
           finishEntry();
           for (int index = 0; index < proposed.size(); index++) {
             CommandResult result = (CommandResult) ((List<?>) results).get(index);

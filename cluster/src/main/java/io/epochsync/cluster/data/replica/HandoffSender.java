@@ -56,8 +56,14 @@ public final class HandoffSender {
   private static final int MAX_CONCURRENT_RECIPIENTS = 4;
   private static final long STALL_CHECK_INTERVAL_MILLIS = 100;
 
-  /** A recipient that has not committed a chunk in this time is stalled. */
+  /** The chunks that share a round trip. A recipient ignores one that overtakes another. */
+  private static final int CHUNKS_PER_BATCH = 4;
+
+  /** A recipient that has not committed a batch in this time is stalled. */
   private static final long STALL_MILLIS = 2_000;
+
+  /** The timeout of a routed call, which fails the batch anyway. */
+  private static final long MAX_STALL_MILLIS = 8_000;
 
   private final EventLoop loop;
   private final LeaderCaller router;
@@ -155,6 +161,9 @@ public final class HandoffSender {
     private boolean isUrgent;
 
     private int failureCount;
+
+    /** It doubles at each stall, so that a recipient that is only slow gets its copy. */
+    private long stallMillis = STALL_MILLIS;
 
     private final String patient;
 
@@ -392,11 +401,11 @@ public final class HandoffSender {
       }
 
       CompletableFuture<Void> start() {
-        sendChunk(0);
+        sendBatch(0);
         return adoption;
       }
 
-      private void sendChunk(@Nullable Integer index) {
+      private void sendBatch(@Nullable Integer index) {
         cancelStallTimer();
         if (adoption.isDone()) {
           return;
@@ -406,24 +415,41 @@ public final class HandoffSender {
         } else if (closure != null) {
           adoption.completeExceptionally(closure);
         } else {
+          List<ContentChunk> batch =
+              chunks.subList(index, Math.min(chunks.size(), index + CHUNKS_PER_BATCH));
           try {
-            step.requireSpace(recipient.team(), chunks.get(index).countBytes());
+            step.requireSpace(
+                recipient.team(), batch.stream().mapToLong(ContentChunk::countBytes).sum());
           } catch (ApiException refusal) {
             chunks = List.of();
             adoption.completeExceptionally(refusal);
             return;
           }
-          stallTimer = loop.schedule(STALL_MILLIS, this::checkStall);
+          stallTimer = loop.schedule(stallMillis, this::checkStall);
           Futures.onComplete(
               loop,
-              stageChunk(recipient, chunks.get(index)),
-              result -> sendChunk(((CommandResult.Staged) result).nextIndex()),
+              Futures.callAll(batch, chunk -> stageChunk(recipient, chunk)),
+              results -> sendBatch(findNextIndex(results)),
               this::fail);
         }
       }
 
+      /** Returns null if the recipient has all chunks. */
+      private static @Nullable Integer findNextIndex(List<CommandResult> results) {
+        int highestIndex = 0;
+        for (CommandResult result : results) {
+          Integer index = ((CommandResult.Staged) result).nextIndex();
+          if (index == null) {
+            return null;
+          }
+          highestIndex = Math.max(highestIndex, index);
+        }
+        return highestIndex;
+      }
+
       private void checkStall() {
         if (queue.getQueuedWeight() > 0) {
+          stallMillis = Math.min(2 * stallMillis, MAX_STALL_MILLIS);
           fail(new UnavailableException("team " + recipient.team().name() + " commits no chunk"));
         } else {
           stallTimer = loop.schedule(STALL_CHECK_INTERVAL_MILLIS, this::checkStall);

@@ -1,9 +1,12 @@
 package io.epochsync.cluster.data.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import java.util.function.LongUnaryOperator;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class BulkLimitTest {
   private static final long STEP_MILLIS = 100;
@@ -26,6 +29,26 @@ final class BulkLimitTest {
       limit.adjustLimit(nowMillis, 500, 500);
     }
     assertThat(limit.getBytes()).isBetween(150_000L, 260_000L);
+  }
+
+  /** The last column is the limit above which live pushes exceed their target. */
+  @ParameterizedTest
+  @CsvSource({"2, 230000", "16, 90000", "60, 300000"})
+  void latencyTargetFollowsTheFastestCommit(long baseMillis, long expectedBytes) {
+    settleLimit(baseMillis, 100);
+
+    assertThat(limit.getBytes()).isCloseTo(expectedBytes, withinPercentage(30));
+  }
+
+  @Test
+  void fastestCommitIsForgottenWithinAMinute() {
+    settleLimit(2, 100);
+    settleLimit(60, 100);
+    assertThat(limit.getBytes()).isEqualTo(BulkLimit.MIN_BYTES);
+
+    settleLimit(60, 600);
+
+    assertThat(limit.getBytes()).isGreaterThan(200_000);
   }
 
   @Test
@@ -56,6 +79,17 @@ final class BulkLimitTest {
       }
     }
     assertThat(limit.getBytes()).isEqualTo(BulkLimit.BACKLOG_BYTES);
+  }
+
+  /** Each 10,000 bytes of the limit delay live pushes by a millisecond. */
+  private void settleLimit(long baseMillis, int stepCount) {
+    for (int step = 0; step < stepCount; step++) {
+      nowMillis += STEP_MILLIS;
+      long delayMillis = baseMillis + limit.getBytes() / 10_000;
+      limit.recordCommit(nowMillis, step % 50 == 0 ? baseMillis : delayMillis);
+      limit.recordLivePush(nowMillis, delayMillis);
+      limit.adjustLimit(nowMillis, 500, 500);
+    }
   }
 
   /** Returns the duration. {@code commitMillis} maps the limit to the latency of any write. */
