@@ -30,7 +30,7 @@ public final class SealedBlocks {
   /** The end of the stored blocks at the last {@link #planMerges}. */
   private long plannedEndOffset;
 
-  /** At the last {@link #planMerges}, no known reader lacked a block before this offset. */
+  /** At the last {@link #countReaders}, no known reader lacked a block before this offset. */
   private long firstUnreadOffset;
 
   /** Adjacent stored blocks that one span should replace. */
@@ -112,25 +112,42 @@ public final class SealedBlocks {
     return 0;
   }
 
-  /**
-   * Returns the merges, newest first, that suit readers who last pulled at the ascending {@code
-   * syncTimesMillis}. A reader lacks the changes that were committed later. A wrong time costs only
-   * bytes.
-   */
+  /** Returns the merges, newest first, that suit the readers of {@link #countReaders}. */
   List<Merge> planMerges(long[] syncTimesMillis) {
+    int[] readerCounts = countReaders(syncTimesMillis);
     List<FeedBlock> stored = blocks.values().stream().takeWhile(FeedBlock::isStored).toList();
-    if (stored.isEmpty()) {
-      return List.of();
-    }
-    plannedEndOffset = stored.getLast().getEndOffset();
-    firstUnreadOffset = 0;
-    // A reader from before the deleted blocks gets a resync.
-    FeedBlock first = stored.getFirst();
-    long expiryMillis = first.getStartOffset() == 0 ? 0 : first.getOldestCommitMillis(0);
     List<SpanPlanner.Block> descriptions = new ArrayList<>();
+    for (FeedBlock block : stored) {
+      plannedEndOffset = block.getEndOffset();
+      descriptions.add(
+          new SpanPlanner.Block(
+              block.getChangeCount(),
+              block.getRawBytes(),
+              block.getPayloadBytesBound(),
+              readerCounts[descriptions.size()]));
+    }
+    return SpanPlanner.planSpans(descriptions).stream()
+        .map(span -> new Merge(stored.subList(span.startIndex(), span.endIndex())))
+        .toList();
+  }
+
+  /**
+   * Returns, for each block, how many of the readers who last pulled at the ascending {@code
+   * syncTimesMillis} lack a change of it, and notes the first such block. A reader lacks the
+   * changes that were committed later. A wrong time costs only bytes or a build.
+   */
+  int[] countReaders(long[] syncTimesMillis) {
+    int[] readerCounts = new int[blocks.size()];
+    // A reader from before the deleted blocks gets a resync.
+    long expiryMillis =
+        blocks.isEmpty() || blocks.firstKey() == 0
+            ? 0
+            : blocks.firstEntry().getValue().getOldestCommitMillis(0);
+    firstUnreadOffset = 0;
+    int blockIndex = 0;
     int syncIndex = 0;
     int readerCount = 0;
-    for (FeedBlock block : stored) {
+    for (FeedBlock block : blocks.values()) {
       while (syncIndex < syncTimesMillis.length
           && syncTimesMillis[syncIndex] < block.getNewestCommitMillis()) {
         readerCount += syncTimesMillis[syncIndex++] >= expiryMillis ? 1 : 0;
@@ -138,16 +155,9 @@ public final class SealedBlocks {
       if (readerCount == 0) {
         firstUnreadOffset = block.getEndOffset();
       }
-      descriptions.add(
-          new SpanPlanner.Block(
-              block.getChangeCount(),
-              block.getRawBytes(),
-              block.getPayloadBytesBound(),
-              readerCount));
+      readerCounts[blockIndex++] = readerCount;
     }
-    return SpanPlanner.planSpans(descriptions).stream()
-        .map(span -> new Merge(stored.subList(span.startIndex(), span.endIndex())))
-        .toList();
+    return readerCounts;
   }
 
   FeedBlock getBlock(long offset) {

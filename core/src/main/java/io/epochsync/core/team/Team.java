@@ -129,6 +129,12 @@ public final class Team extends Persistent {
     return feed.getSealedBlocks().planMerges(deviceRegistry.sampleSyncTimesMillis());
   }
 
+  /** Updates {@link SealedBlocks#listUnreadBlocks} with the devices' last pulls. It can miss. */
+  public SealedBlocks updateUnreadBlocks() {
+    feed.getSealedBlocks().countReaders(deviceRegistry.sampleSyncTimesMillis());
+    return feed.getSealedBlocks();
+  }
+
   /** Returns the members whose user IDs follow {@code user}, in ID order. */
   public Stream<Member> streamMembersAfter(String user) {
     return sortedUsers.tailSet(user, false).stream().map(members::get);

@@ -81,6 +81,10 @@ final class FeedSpanTest {
     SealedBlocks blocks = getFeed().getSealedBlocks();
     assertThat(blocks.listUnreadBlocks(Long.MAX_VALUE)).containsExactly(segment.build());
     assertThat(blocks.listUnreadBlocks(blocks.estimateUnreadBytes() - 1)).isEmpty();
+
+    recordPull("returning", blockTimesMillis.get(4));
+    assertThat(cluster.getTeam(NORTH).updateUnreadBlocks().listUnreadBlocks(Long.MAX_VALUE))
+        .isEmpty();
   }
 
   @Test

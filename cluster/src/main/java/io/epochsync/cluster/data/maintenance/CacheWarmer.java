@@ -249,6 +249,8 @@ public final class CacheWarmer {
               led.isInReassignmentBurst ? target.newerBlocksEpoch : -1,
               (long) (budgetBytes * STATE_FRACTION / Math.max(1, led.targets.size()))));
     }
+    // After a miss, an earlier update applies, which lists more blocks.
+    var _ = target.state.store.findLoaded(team::updateUnreadBlocks);
     double groupBytes =
         budgetBytes * (1 - STATE_FRACTION) - (target.group.isLed ? 0 : led.unreadBytes);
     double share =
