@@ -81,6 +81,8 @@ control failed at once. A marker is now one word of letters.
 
 ## Spans
 
+[Stored spans](stored-spans.md) have since replaced these.
+
 Larger stored blocks would enlarge every team's open tail, which readers get in small chunks. Blocks therefore stay at
 2,048 changes, and the cache merges four into a span. The warmer does that when the node is idle. A pull does it only if
 it would otherwise filter two of the blocks.

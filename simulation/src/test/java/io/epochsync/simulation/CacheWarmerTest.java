@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochsync.client.Edit;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
+import io.epochsync.consensus.simulated.SimulatedEventLoop;
 import io.epochsync.core.team.Feed;
 import io.epochsync.protocol.Mutation;
 import io.epochsync.protocol.Operation;
@@ -55,6 +56,22 @@ final class CacheWarmerTest {
     scenario.otherNode.getMachine().getLoop().setJobsSuspended(EventLoop.Priority.READ, true);
 
     assertThat(scenario.pullEvents(reader, scenario.otherNode)).hasSize(1 + CHANGE_COUNT / 2);
+  }
+
+  @Test
+  void busyFollowerFiltersNoBlockInAdvance() {
+    writeBlocks();
+    scenario.scheduler.runFor(10_000);
+    SimulatedEventLoop loop = scenario.otherNode.getMachine().getLoop();
+    loop.setBatchingMillis(1);
+    scenario.awaitResult(scenario.administrator.assignPatient("p0", List.of("south")));
+    scenario.scheduler.runFor(10_000);
+
+    loop.setJobsSuspended(EventLoop.Priority.READ, true);
+    DirectReader.Pull pull = scenario.startPull(reader, scenario.otherNode);
+    scenario.scheduler.runFor(2_000);
+
+    assertThat(pull.end()).isNotDone();
   }
 
   @Test

@@ -27,11 +27,11 @@ import org.jspecify.annotations.Nullable;
  * without removed patients, and the states of gained ones. A burst of reassignments is then paid
  * for before the tablets reconnect. Owned by the event loop.
  *
- * <p>The teams that this shard leads come first. During a burst they get one build at a time,
- * because a further removal makes a block stale again. No storm is expected after purges, so their
- * teams are rebuilt slowly. The other teams' blocks get the remaining time and memory, for a
- * failover or for readers who move. Each team has a share of the cache for its newest values, which
- * displace older ones.
+ * <p>The teams that this shard leads come first. During a burst they get one build at a time, and
+ * none on a saturated machine, because a further removal makes a block stale again. No storm is
+ * expected after purges, so their teams are rebuilt slowly. The other teams' blocks serve a
+ * failover or readers who move. They get the remaining memory, and time only on a machine that is
+ * not busy. Each team has a share of the cache for its newest values, which displace older ones.
  */
 public final class CacheWarmer {
   private static final long CHECK_INTERVAL_MILLIS = 200;
@@ -54,6 +54,9 @@ public final class CacheWarmer {
   /** A burst lasts while access changes in more than this part of the teams per second. */
   private static final double BURST_TEAM_FRACTION_PER_SECOND = 0.15;
 
+  /** A machine batches for this long from about three quarters of its CPU time. */
+  private static final long SATURATED_BATCHING_MILLIS = 5;
+
   /** States get this part of the cache in equal shares, and blocks the rest by their size. */
   private static final double STATE_FRACTION = 0.25;
 
@@ -62,7 +65,6 @@ public final class CacheWarmer {
   private final PartitionTable<PartitionReplica> replicas;
   private final SharedBuilds builds;
   private final BulkLoad bulkLoad;
-  private final BurstDetector bulkLoadBursts = new BurstDetector();
   private final Group led = new Group(true);
   private final Group followed = new Group(false);
   private @Nullable Visit visit;
@@ -187,8 +189,6 @@ public final class CacheWarmer {
       led.updateUnreadBytes();
       followed.updateUnreadBytes();
     }
-    bulkLoadBursts.recordInterval(
-        CHECK_INTERVAL_MILLIS, bulkLoad.isUnderBulkLoad(), loop.getBatchingMillis() > 0);
     remainingPacedBuilds = PACED_BUILDS_PER_CHECK;
     if (visit != null && !visit.target.group.isLed && selectGroup().isLed) {
       followed.waitingTargets.addFirst(visit.target);
@@ -202,7 +202,7 @@ public final class CacheWarmer {
     return led.waitingTargets.isEmpty()
             && !led.isInReassignmentBurst
             && !followed.isInReassignmentBurst
-            && !bulkLoadBursts.isInBurst()
+            && loop.getBatchingMillis() == 0
         ? followed
         : led;
   }
@@ -219,7 +219,8 @@ public final class CacheWarmer {
     // The builds of a resync have no priority over these.
     if (bulkLoad.isUnderBulkLoad()
         || bulkLoad.resyncPages().getRunningWeight() > 0
-        || host.getLogStatus().isReplaying()) {
+        || host.getLogStatus().isReplaying()
+        || (led.isInReassignmentBurst && loop.getBatchingMillis() >= SATURATED_BATCHING_MILLIS)) {
       return;
     }
     for (int count = 0; count < MAX_TEAMS_PER_TASK; count++) {
