@@ -131,3 +131,9 @@ a profiler and on four cores that the generator shared. Only stored chain heads 
 - **Copying an entry from its segment to its journal row** without decoding the key, the patient or the operations: 1,270 ns instead of 1,340. Of that, zstd takes
   about 500 ns and saves a quarter of the row.
 - **Wrong guess:** the ranges were first merged in key order. Dead segments, 13% of the store after a load, then waited behind every partition.
+
+## Flushes
+
+RocksDB charges the compaction limiter when a flush reads back the index and filter of its file. At the saturated rate, a flush of 51 MB took 421 to 463 ms instead of
+82 to 99 ms. The rate is now 128 MiB/s while a caller waits for a flush. The flush thread had niceness 0, like the state thread, and now inherits that of the checkpoints.
+`lowerThreadPoolCPUPriority` was not used, because it offers only the lowest priority, at which a checkpoint would wait for a starved flush.

@@ -93,7 +93,14 @@ egress window, and a stalled reader retains its slice. The effect on live writes
 A connection with a handshake, a new token, a team listing and an empty pull costs the I/O thread 0.7 to 1.1 ms in
 bursts of 1,667. We expected interpreted code to dominate the first burst, but it cost only about 20% more than later ones.
 The JIT compiler is the larger cost: 1.5 ms per connection in each of the first two bursts, and 0 to 0.6 ms later. A synthetic
-warm-up at start was not built, because production nodes accept connections all day.
+warm-up at start came [later](jit-warm-up.md).
+
+Netty's epoll listener accepted one connection for each poll. It reports the new descriptor as a byte count, and its check for more data takes that for a
+short read. A review had read the limit as 16, and raising `MAX_MESSAGES_PER_READ` changed nothing: with 100 connections queued behind a blocked
+thread, one poll still accepted one. With `respectMaybeMoreData(false)` it accepts all, up to 1,024. The gain in a storm was not measured.
+
+BoringSSL sends its session tickets with the first response, and Netty cuts them into buffers of that response's size. `SocketWriter` now merges small
+buffers, so a first response takes one TCP segment instead of four.
 
 The team listing and the pull's body no longer go through Jackson's object mapper. Encoding the listing was 4% of the I/O
 thread's samples; the gain was not measured by itself. BoringSSL negotiates the hybrid ML-KEM key exchange with clients that

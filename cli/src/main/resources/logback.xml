@@ -1,6 +1,7 @@
 <configuration>
   <appender name="console" class="ch.qos.logback.core.ConsoleAppender">
     <target>System.err</target>
+    <filter class="io.epochsync.cli.warmup.WarmUpLogFilter"/>
     <encoder>
       <pattern>%d{"yyyy-MM-dd'T'HH:mm:ss.SSSX",UTC} %-5level [%thread] %logger{0}: %msg%n</pattern>
     </encoder>

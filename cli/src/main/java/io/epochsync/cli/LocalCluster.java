@@ -105,7 +105,7 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   /** Deletes as much as possible of {@code directory}, whose cluster must have stopped. */
-  private static void deleteDirectory(Path directory) {
+  public static void deleteDirectory(Path directory) {
     Stream.ofNullable(directory.toFile().listFiles())
         .flatMap(Stream::of)
         .forEach(child -> deleteDirectory(child.toPath()));

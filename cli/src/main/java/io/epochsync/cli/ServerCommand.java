@@ -4,8 +4,10 @@ import ch.qos.logback.classic.LoggerContext;
 import ch.qos.logback.classic.encoder.JsonEncoder;
 import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.core.ConsoleAppender;
+import io.epochsync.cli.warmup.JitWarmUp;
 import io.epochsync.server.Node;
 import io.epochsync.server.config.ConfigLoader;
+import io.epochsync.server.config.NodeConfig;
 import java.io.IOException;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
@@ -45,15 +47,23 @@ final class ServerCommand implements Callable<Integer> {
     if (hasJsonLogs) {
       selectJsonLogs();
     }
-    Node node = Node.start(ConfigLoader.load(configFile, System.getenv()), createsCluster);
-    Runtime.getRuntime().addShutdownHook(new Thread(() -> closeNode(node), "node-shutdown"));
+    NodeConfig config = ConfigLoader.load(configFile, System.getenv());
+    Node node = Node.start(config, createsCluster);
+    JitWarmUp warmUp = new JitWarmUp(node, config);
+    Runnable closer =
+        () -> {
+          warmUp.requestStop();
+          node.close();
+          warmUp.close();
+        };
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> closeNode(closer), "node-shutdown"));
     Thread.currentThread().join();
     return 0;
   }
 
-  private static void closeNode(Node node) {
+  private static void closeNode(Runnable closer) {
     try {
-      if (!Thread.ofPlatform().name("node-close").daemon().start(node::close).join(CLOSE_TIMEOUT)) {
+      if (!Thread.ofPlatform().name("node-close").daemon().start(closer).join(CLOSE_TIMEOUT)) {
         LoggerFactory.getLogger(ServerCommand.class)
             .warn(
                 "the node has not closed within {} s, so the process exits",

@@ -15,6 +15,7 @@ import io.epochsync.consensus.netty.PeerProbe;
 import io.epochsync.consensus.netty.PeerTls;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.FileDisk;
+import io.epochsync.consensus.runtime.WarmUpThreads;
 import io.epochsync.server.api.ApiRoutes;
 import io.epochsync.server.api.Services;
 import io.epochsync.server.auth.Authenticator;
@@ -38,10 +39,12 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -68,8 +71,18 @@ public final class Node implements AutoCloseable {
   /** In the order in which they are closed. */
   private final Deque<AutoCloseable> resources = new ArrayDeque<>();
 
-  private Node(NodeConfig config) {
+  private final MemoryPool memory;
+  private final Consumer<Throwable> haltHandler;
+  private final CpuPressureSampler pressure =
+      new CpuPressureSampler(Path.of("/proc"), Runtime.getRuntime()::availableProcessors);
+  private volatile Supplier<Readiness> readiness = () -> Readiness.createWaiting("the node starts");
+  private volatile boolean isWarmUpPending;
+
+  private Node(NodeConfig config, MemoryPool memory, Consumer<Throwable> haltHandler) {
     this.config = config;
+    this.memory = memory;
+    this.haltHandler = haltHandler;
+    isWarmUpPending = config.isWarmUpEnabled();
   }
 
   /**
@@ -79,14 +92,44 @@ public final class Node implements AutoCloseable {
    * @param createsCluster see {@link ClusterNode#start}
    */
   public static Node start(NodeConfig config, boolean createsCluster) throws IOException {
-    Node node = new Node(config);
-    try {
-      node.startComponents(createsCluster);
-    } catch (IOException | RuntimeException error) {
-      node.close();
-      throw error;
-    }
-    return node;
+    TemporaryDirectoryCheck.requireExecutableFiles(Path.of(System.getProperty("java.io.tmpdir")));
+    KernelCheck.checkSocketCalls();
+    KernelCheck.findBacklogWarning(NetUtil.SOMAXCONN).ifPresent(LOGGER::warn);
+    MemoryPool memory =
+        config
+            .limits()
+            .createMemoryPool(
+                Runtime.getRuntime().maxMemory(),
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class)
+                    .getTotalMemorySize());
+    return new Node(config, memory, cause -> haltProcess(config, cause)).open(createsCluster);
+  }
+
+  /**
+   * Starts a founder of a cluster that warms up the JVM of a running node. Its memory pool is that
+   * of a heap of {@code heapBytes}, and a failure calls {@code haltHandler}.
+   */
+  public static Node startPrivate(
+      NodeConfig config, long heapBytes, Consumer<Throwable> haltHandler) throws IOException {
+    return new Node(config, new MemoryPool(heapBytes, Map.of()), haltHandler).open(true);
+  }
+
+  public boolean isReady() {
+    return readiness.get().isReady();
+  }
+
+  /** See {@link NodeRuntime#cpuPressurePermille}. */
+  public int getCpuPressurePermille() {
+    return pressure.getPressurePermille();
+  }
+
+  public MemoryPool getMemoryPool() {
+    return memory;
+  }
+
+  /** Call it when the warm-up that {@link NodeConfig#isWarmUpEnabled} requests has ended. */
+  public void recordWarmUpEnd() {
+    isWarmUpPending = false;
   }
 
   /** Hands over leadership while it still serves clients, and then releases everything. */
@@ -101,22 +144,22 @@ public final class Node implements AutoCloseable {
     }
   }
 
+  private Node open(boolean createsCluster) throws IOException {
+    try {
+      startComponents(createsCluster);
+    } catch (IOException | RuntimeException error) {
+      close();
+      throw error;
+    }
+    return this;
+  }
+
   private void startComponents(boolean createsCluster) throws IOException {
-    TemporaryDirectoryCheck.requireExecutableFiles(Path.of(System.getProperty("java.io.tmpdir")));
-    KernelCheck.checkSocketCalls();
-    KernelCheck.findBacklogWarning(NetUtil.SOMAXCONN).ifPresent(LOGGER::warn);
-    MemoryPool memory =
-        config
-            .limits()
-            .createMemoryPool(
-                Runtime.getRuntime().maxMemory(),
-                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class)
-                    .getTotalMemorySize());
     ClusterNodeConfig clusterConfig = config.toClusterConfig(memory);
     lockDataDirectory();
     ResourceMonitor monitor =
         new ResourceMonitor((long) config.limits().minFreeDiskMegabytes() << 20, registry);
-    startPeriodicChecks(monitor, memory);
+    startPeriodicChecks(monitor);
     Authenticator authenticator = addResource(new Authenticator(config.auth()));
     TlsContexts tls = config.tls() == null ? null : addResource(new TlsContexts(config.tls()));
     addResource(NodeMetrics.registerMeters(registry, config.dataDirectory(), memory));
@@ -156,10 +199,11 @@ public final class Node implements AutoCloseable {
     if (config.cluster().restoreName() != null) {
       clusterNode.declareRestore(config.cluster().restoreName());
     }
-    addResource(
-        new ClusterMetrics(registry, clusterNode, () -> getReadiness(clusterNode, authenticator)));
+    readiness = () -> getReadiness(clusterNode, authenticator);
+    addResource(new ClusterMetrics(registry, clusterNode, readiness));
+    Gauge.builder("epochsync.warm.up.pending", () -> isWarmUpPending ? 1 : 0).register(registry);
     addResource(new WarmUp(clusterNode));
-    startHttpServer(clusterNode, authenticator, tls, memory, runtime.getMainLoop());
+    startHttpServer(clusterNode, authenticator, tls, runtime.getMainLoop());
     addResource(
         () ->
             clusterNode
@@ -174,7 +218,7 @@ public final class Node implements AutoCloseable {
         config.peer().getReachableAddress());
   }
 
-  private void startPeriodicChecks(ResourceMonitor monitor, MemoryPool memory) {
+  private void startPeriodicChecks(ResourceMonitor monitor) {
     addResource(checkExecutor::shutdownNow);
 
     schedulePeriodically(
@@ -231,7 +275,7 @@ public final class Node implements AutoCloseable {
                 : RocksStoreProvider.open(storeDirectory));
     List<NettyEventLoop> loops =
         NettyEventLoop.startAll(
-            config.threads().getShardCount(), config.threads().getWorkerCount(), this::haltProcess);
+            config.threads().getShardCount(), config.threads().getWorkerCount(), haltHandler);
     loops.forEach(this::addResource);
     // Closing a loop waits for its jobs, and only closing the store ends one that waits for space.
     addResource(stores);
@@ -250,8 +294,6 @@ public final class Node implements AutoCloseable {
             tls,
             NodeRuntime.RELEASE_LEVELS);
     addResource(network).loadProcesses(disk);
-    CpuPressureSampler pressure =
-        new CpuPressureSampler(Path.of("/proc"), Runtime.getRuntime()::availableProcessors);
     schedulePeriodically(() -> pressure.recordSample(System.nanoTime()));
     Gauge.builder("epochsync.cpu.pressure", () -> pressure.getPressurePermille() / 1e3)
         .register(registry);
@@ -263,13 +305,13 @@ public final class Node implements AutoCloseable {
       ClusterNode clusterNode,
       Authenticator authenticator,
       @Nullable TlsContexts tls,
-      MemoryPool memory,
       EventLoop loop)
       throws IOException {
     ExecutorService workers =
         Executors.newFixedThreadPool(
             config.threads().getWorkerCount(),
-            new DefaultThreadFactory("http-worker", true, Thread.MIN_PRIORITY));
+            new DefaultThreadFactory(
+                WarmUpThreads.qualifyPoolName("http-worker"), true, Thread.MIN_PRIORITY));
     addResource(workers::shutdownNow);
     Services services =
         new Services(
@@ -280,7 +322,7 @@ public final class Node implements AutoCloseable {
             clusterNode::getExportService,
             clusterNode::getClusterService,
             clusterNode::authorizeOperator,
-            () -> getReadiness(clusterNode, authenticator),
+            readiness,
             clusterNode::getClientUrls);
     HttpServer.Dependencies dependencies =
         new HttpServer.Dependencies(
@@ -308,7 +350,7 @@ public final class Node implements AutoCloseable {
     return resource;
   }
 
-  private void haltProcess(Throwable cause) {
+  private static void haltProcess(NodeConfig config, Throwable cause) {
     LOGGER.error("node {} halts: {}", config.nodeId(), cause.getMessage(), cause);
     Runtime.getRuntime().halt(1);
   }

@@ -198,13 +198,27 @@ public final class BenchmarkRun {
 
   private Optional<Report> runPhases(Connector bulk, Connector live)
       throws IOException, InterruptedException, ExecutionException {
+    if (cursorFile == null || !cursorFile.isRestored()) {
+      awaitNodeWarmUp();
+    }
     MeasuredLoad load = loadCluster(bulk, live);
     if (cursorFile != null && !cursorFile.isRestored()) {
       cursorFile.writeCursors();
       progress.printLine("the cluster is loaded and the cursors are saved");
       return Optional.empty();
     }
+    if (cursorFile != null) {
+      awaitNodeWarmUp();
+    }
     return Optional.of(measureAndCheck(load));
+  }
+
+  private void awaitNodeWarmUp() throws IOException, InterruptedException {
+    progress.startPhase("nodeWarmUp", () -> "the nodes compile their code");
+    if (mesh.getShard().index() == 0) {
+      WarmUpWait.awaitNodes(cluster);
+    }
+    mesh.awaitBarrier();
   }
 
   private MeasuredLoad loadCluster(Connector bulk, Connector live) {

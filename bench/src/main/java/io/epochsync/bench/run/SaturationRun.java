@@ -113,6 +113,8 @@ public final class SaturationRun {
       EvidenceRecorder recorder = new EvidenceRecorder(plan, catalog);
       LoadContext context =
           new LoadContext(plan, clock, tally, recorder, cluster.getUrls(), tokens);
+      progress.printLine("waiting for the nodes' warm-up");
+      WarmUpWait.awaitNodes(cluster);
       progress.printLine("loading the records and the backlog");
       Populator.populateCluster(context, connector, GeneratorMesh.createSingle());
       try (SaturationLoad load = new SaturationLoad(context, connector)) {

@@ -69,6 +69,12 @@ final class ManagedCluster implements TargetCluster, AutoCloseable {
     boolean usesTls;
 
     @Option(
+        names = "--no-warm-up",
+        description =
+            "Starts the servers without their warm-up, which shortens the run and slows its storm.")
+    boolean omitsWarmUp;
+
+    @Option(
         names = "--server-cores",
         paramLabel = "N",
         description =
@@ -179,6 +185,7 @@ final class ManagedCluster implements TargetCluster, AutoCloseable {
             node -> {
               Map<String, Object> overrides = new HashMap<>(proxyOverrides.apply(node));
               overrides.put("threads", Map.of("shards", options.shardCount));
+              overrides.put("warmUp", !options.omitsWarmUp);
               return overrides;
             });
     progressOutput.printf("starting %d nodes in %s%n", options.nodeCount, directory).flush();

@@ -6,7 +6,7 @@ import java.time.Duration;
 import java.time.Instant;
 
 /** Signs the tokens of a load with a cluster's shared secret. */
-record SecretTokenIssuer(SharedSecret secret) implements TokenIssuer {
+public record SecretTokenIssuer(SharedSecret secret) implements TokenIssuer {
   private static final Duration TOKEN_VALIDITY = Duration.ofDays(1);
 
   @Override

@@ -1,6 +1,7 @@
 package io.epochsync.consensus.netty;
 
 import io.epochsync.consensus.runtime.EventLoop;
+import io.epochsync.consensus.runtime.WarmUpThreads;
 import io.netty.channel.IoEventLoop;
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.channel.epoll.Epoll;
@@ -88,7 +89,9 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     this.workers = workers;
     this.isStopped = isStopped;
     this.nodeTaskCount = nodeTaskCount;
-    this.thread = new DefaultThreadFactory("state").newThread(this::runIterations);
+    this.thread =
+        new DefaultThreadFactory(WarmUpThreads.qualifyPoolName("state"))
+            .newThread(this::runIterations);
     this.ioLoop =
         new ManualIoEventLoop(
             thread, Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory()) {

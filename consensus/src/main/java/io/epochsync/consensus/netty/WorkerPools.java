@@ -1,6 +1,7 @@
 package io.epochsync.consensus.netty;
 
 import io.epochsync.consensus.runtime.EventLoop.Priority;
+import io.epochsync.consensus.runtime.WarmUpThreads;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.time.Duration;
 import java.util.List;
@@ -34,7 +35,8 @@ final class WorkerPools {
     maintenance =
         Executors.newFixedThreadPool(
             SPARE_MAINTENANCE_THREADS + shardCount,
-            new DefaultThreadFactory("maintenance", true, Thread.MIN_PRIORITY));
+            new DefaultThreadFactory(
+                WarmUpThreads.qualifyPoolName("maintenance"), true, Thread.MIN_PRIORITY));
     workers = createRankedPool("worker", workerCount, Thread.MIN_PRIORITY);
   }
 
@@ -78,10 +80,11 @@ final class WorkerPools {
         0,
         TimeUnit.SECONDS,
         new LinkedBlockingQueue<>(),
-        new DefaultThreadFactory(name, true, threadPriority));
+        new DefaultThreadFactory(WarmUpThreads.qualifyPoolName(name), true, threadPriority));
   }
 
   private static ExecutorService createPool(String name, int threadCount) {
-    return Executors.newFixedThreadPool(threadCount, new DefaultThreadFactory(name, true));
+    return Executors.newFixedThreadPool(
+        threadCount, new DefaultThreadFactory(WarmUpThreads.qualifyPoolName(name), true));
   }
 }

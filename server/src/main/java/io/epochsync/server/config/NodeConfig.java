@@ -38,7 +38,8 @@ public record NodeConfig(
     @Nullable Tls tls,
     Cors cors,
     Limits limits,
-    Threads threads) {
+    Threads threads,
+    @Nullable Boolean warmUp) {
 
   public NodeConfig {
     requireRange("nodeId", nodeId, 0, Short.MAX_VALUE);
@@ -55,6 +56,15 @@ public record NodeConfig(
   public String getClientUrl() {
     URI url = client.advertisedUrl();
     return url != null ? url.toString() : (tls == null ? "http://" : "https://") + client.listen();
+  }
+
+  /**
+   * Returns whether the node compiles the code of a storm after its start. On loopback it is off by
+   * default, because it takes about a minute of CPU time that tests and development do not get
+   * back. Enable it there for measurements. See journal/jit-warm-up.md.
+   */
+  public boolean isWarmUpEnabled() {
+    return warmUp != null ? warmUp : !(client.listen().isLoopback() && peer.listen().isLoopback());
   }
 
   /** Returns the settings of the {@code cluster} module. */

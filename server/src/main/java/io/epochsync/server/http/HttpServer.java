@@ -2,6 +2,7 @@ package io.epochsync.server.http;
 
 import io.epochsync.cluster.runtime.MemoryGrant;
 import io.epochsync.cluster.runtime.MemoryPool;
+import io.epochsync.consensus.runtime.WarmUpThreads;
 import io.epochsync.server.auth.Authenticator;
 import io.epochsync.server.config.Address;
 import io.epochsync.server.config.NodeConfig;
@@ -111,7 +112,7 @@ public final class HttpServer implements AutoCloseable {
     eventLoops =
         new MultiThreadIoEventLoopGroup(
             threadCount,
-            new DefaultThreadFactory("http", IO_THREAD_PRIORITY),
+            new DefaultThreadFactory(WarmUpThreads.qualifyPoolName("http"), IO_THREAD_PRIORITY),
             EpollIoHandler.newFactory()) {
           @Override
           protected IoEventLoop newChild(

@@ -1,5 +1,6 @@
 package io.epochsync.server.http;
 
+import io.epochsync.server.process.HelperJvm;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.file.Path;
@@ -25,8 +26,7 @@ final class WatchdogSupervisor {
   private static final long SEND_TIMEOUT_MILLIS = 1000;
   private static final Duration START_TIMEOUT = Duration.ofMinutes(2);
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
-  private static final List<String> JVM_OPTION_VARIABLES =
-      List.of("JAVA_TOOL_OPTIONS", "JDK_JAVA_OPTIONS", "_JAVA_OPTIONS");
+  private static final List<String> JVM_OPTIONS = List.of("-Xmx256m", "-Xmn2m", "-Xrs");
 
   private static @Nullable WatchdogSupervisor instance;
 
@@ -146,24 +146,9 @@ final class WatchdogSupervisor {
   }
 
   private ProcessBuilder createProcessBuilder(String channelName) {
-    ProcessBuilder builder =
-        new ProcessBuilder(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "--enable-native-access=ALL-UNNAMED",
-                "-Xms8m",
-                "-Xmx256m",
-                "-Xmn2m",
-                "-Xrs",
-                "-XX:+UseSerialGC",
-                "-XX:TieredStopAtLevel=1",
-                "-XX:-UsePerfData",
-                LeaseWatchdog.class.getName(),
-                channelName)
-            .redirectInput(deadlineFile.toFile())
-            .redirectOutput(ProcessBuilder.Redirect.DISCARD)
-            .redirectError(ProcessBuilder.Redirect.INHERIT);
-    builder.environment().keySet().removeAll(JVM_OPTION_VARIABLES);
-    builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
-    return builder;
+    return HelperJvm.createProcessBuilder(JVM_OPTIONS, LeaseWatchdog.class, channelName)
+        .redirectInput(deadlineFile.toFile())
+        .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+        .redirectError(ProcessBuilder.Redirect.INHERIT);
   }
 }

@@ -46,6 +46,22 @@ class ConfigLoaderTest {
   }
 
   @Test
+  void warmUpIsOffByDefaultOnlyOnLoopback(@TempDir Path directory) throws IOException {
+    Map<String, ?> peer = Map.of("listen", "192.0.2.1:7500");
+
+    assertThat(TestConfig.load(directory, Map.of()).isWarmUpEnabled()).isFalse();
+    assertThat(TestConfig.load(directory, Map.of("warmUp", true)).isWarmUpEnabled()).isTrue();
+    assertThat(
+            TestConfig.load(directory, Map.of("peer", peer, "tls", TestConfig.TLS))
+                .isWarmUpEnabled())
+        .isTrue();
+    assertThat(
+            TestConfig.load(directory, Map.of("peer", peer, "tls", TestConfig.TLS, "warmUp", false))
+                .isWarmUpEnabled())
+        .isFalse();
+  }
+
+  @Test
   void refusesAHeapThatIsTooSmall(@TempDir Path directory) throws IOException {
     NodeConfig.Limits limits =
         TestConfig.load(directory, Map.of("limits", Map.of("inFlightRequestMegabytes", 64)))

@@ -1,0 +1,64 @@
+# The JIT compilers in a storm
+
+## Problem
+
+At full size, directly after twelve minutes of loading, the compilers took 53 of the storm's 598 CPU-seconds. To see why, the
+servers ran with `-Xlog:jit+compilation=debug,deoptimization=debug` at scale 0.03, with TLS, 16 partitions and one core each.
+Loading had made C2 compile about 3,700 methods. These counts are those of each of three nodes, between time 0 and the last catch-up.
+
+| | Release 0.4.0 |
+| --- | --- |
+| C2 compilations: first; repeated | 114 to 145; 81 to 103 |
+| Methods that a trap made not entrant | 109 to 131 |
+| Traps: a branch that had never been taken; a new type; a class that was not initialized | 69 to 82; 21 to 35; 5 to 7 |
+| C2, CPU s | About 3 |
+
+So the cost is per process, and not per tablet. Loading uses neither `after`, held writes nor new connections, and the first queued write
+discards the compiled code of the whole write path: `Mutation.estimateBytes`, `WriteRules`, `PushDecider` and the type switches. That code then runs in the interpreter,
+while the compilers wait at niceness 16.
+
+Two defaults of the JVM also undo what an earlier storm has gained:
+
+- It unloads code that has not run for a while. `-Xlog:codecache` showed a "cold timeout" of 4 to 14 minutes, and a storm's code runs once a day. `NmethodSweepActivity=0` keeps it. The code cache was 11% full.
+- It drops a queued compilation whose method has not run for 50 ms, which is the state of every queue at the end of a burst. `TieredCompileTaskTimeout` keeps them.
+
+In one pair of runs with an incomplete warm-up, the two options lowered the storm's C2 compilations from 96 to 151 to 64 to 121. No run was long enough to measure the first alone.
+
+## The warm-up
+
+`JitWarmUp` runs four storms of 900 tablets against three nodes in the real node's JVM. They are production `Node`s, with RocksDB, the log, TLS and sockets.
+
+| Choice | Reason |
+| --- | --- |
+| Real sockets and stores, not the simulation's | A call site that has seen a simulated implementation keeps it in its type profile, and the first real call traps. |
+| The load is the benchmark's, in a second process | It already does what the client libraries do. In the node's JVM, it would use the heap, double the compilers' work and change the profiles of Netty and the collections. |
+| The pools of a heap of 48 MiB | Evictions, loads and flushes then happen with 8,000 records. |
+| It starts when the node has been ready and calm for 3 s, and yields to load | It cannot delay a vote or the return to service. It therefore does nothing for a storm that directly follows a restart. |
+| Files in `/dev/shm` | A full data disk does not matter, and no sync competes with the log's. The generator deletes them when its input ends, which covers a kill of the node. |
+| One thread group | Every descendant inherits it, which lowers its priority, filters its log, and keeps it out of the real node's CPU pressure. |
+| Off by default on loopback | Tests, cases and `epochsync dev` start hundreds of nodes, and need no setting. `epochsync bench` turns it on. |
+
+### Directly after loading
+
+These runs have the setup above and 36 hours of backlog. Each is one run with zero violations, and has a range over its nodes.
+The machine was busy and the generator's core was saturated, so only the counts are comparable.
+
+| | Warm-up | C2 compilations in the storm | Methods made not entrant |
+| --- | --- | --- | --- |
+| None | | 181 to 214 | 104 to 121 |
+| A part of one round | 90 s | 96 to 151 | 11 to 48 |
+| **Four rounds, and both options; two nodes** | 105 s | 55 and 74 | 5 and 20 |
+
+The warm-up's time is that of three nodes on four shared cores.
+
+## Failures
+
+- The first workload had 1,500 tablets, and its live load ran until the last was current. With three nodes warming up on four cores, the open-loop load piled up, and the generator
+  exited after 85 s, probably out of heap. A round now has a fixed number of requests.
+- The first version found free ports, closed them, and let the nodes bind them. On a busy machine, an outgoing connection took one within the first twenty rounds. A bound socket now keeps each port.
+- **Wrong guess:** the 5 s in which a local storm made no progress were blamed on the [accept queue](http-server.md#connections). They remained after its fix, because the generator's one core was saturated.
+
+## Left
+
+- Tokens are signed with a shared secret, so the verification of a JWKS key is compiled only by real tablets. JSON pulls and following tablets are not in the workload either.
+- The generator takes about as much CPU time as the private nodes. Its profile is flat, with a quarter in TLS.

@@ -1,0 +1,2 @@
+/** Starts the helper processes of a node. */
+package io.epochsync.server.process;
