@@ -51,6 +51,26 @@ The machine was busy and the generator's core was saturated, so only the counts 
 
 The warm-up's time is that of three nodes on four shared cores.
 
+## Directly after a restart
+
+No warm-up helps a storm that starts six seconds after the processes: a JVM needs 40 CPU-seconds or more of C2. In such a run, C1 had run for 3.5 s and waited
+for a core for 104 s, because both compilers had niceness 16. The node therefore interpreted much of its code.
+
+The first row is a storm 10 s after a restart of three nodes with one core each, at scale 0.03, run once. The second is one node on one core that replays its log after a kill,
+in four rounds in which all variants ran at once. The machine's load average was 50 to 125 on 32 cores, so the first row is weak evidence.
+
+| Niceness of the compilers | 16 | **5** | 0 | C1 at 0, C2 at 16 | 16, with an AOT cache |
+| --- | --- | --- | --- | --- | --- |
+| Catch-up p99; compilers' CPU, s | 98; 15 | 71; 58 | 115; 130 | | |
+| Ready after, s | 18.1, 19.9, 21.3, 22.9 | 15.7, 18.0, 19.0, 21.5 | | 14.3, 16.8, 17.3, 20.4 | 30.4, 42.6, 44.7, 46.0 |
+
+The first run had one violation, a catch-up beyond the timeout of 100 s that was set for it. The others had none.
+
+- The niceness is now 5. A priority for C1 alone was slightly faster, but the JVM has no option for it, and C2 would still starve.
+- The AOT cache had 77 MB, and was trained on the same replay. It doubled the time, for a reason that was not found. On two cores, an earlier comparison
+  had shown a storm's CPU time falling from 16.6 to 12.7 s, with overlapping ranges. It also needs a training run for each build and JDK, so it is not used.
+- A comparison of these options with two cores a node on an idle machine exceeded its time limit, and gave no figures. This storm remains many times slower than a warm one.
+
 ## Failures
 
 - The first workload had 1,500 tablets, and its live load ran until the last was current. With three nodes warming up on four cores, the open-loop load piled up, and the generator

@@ -1,0 +1,41 @@
+# Marking cycles
+
+## Problem
+
+At full size, the collector took 53 of the storm's 598 CPU-seconds, half of it marking. [heap.md](heap.md) has the earlier work on pauses.
+**Nothing has been changed yet.** The runs below have scale 0.03, 36 hours of backlog, heaps of 950 MiB and one core for each server, and ran once each.
+
+## What starts a cycle
+
+G1's adaptive threshold is 75% of the heap, less the young generation and the promotion that it predicts during marking. After loading it had fallen to between
+313 and 420 MB, and the old generation holds about 365 MB after a cycle. Almost any promotion then starts a cycle that frees little. About half of the cycles name
+a humongous allocation as their cause, but that is only the first check after the threshold was passed.
+
+## What is marked
+
+A full collection during the wave left 2.84 million objects with 235 MB, for 95,000 copies of patients.
+
+| Objects | Thousands |
+| --- | --- |
+| Strings and byte arrays, mostly IDs | 695 |
+| The directory: `DirectoryEntry`, `PatientEntry`, `Target`, and the last operation's `Operation`, `AccessOutcome` and `AccessResult` | 604 |
+| Rosters: `PatientCopy`, `PatientContent`, `Admission` and `AdmissionValue` | 381 |
+| `Assignment` and immutable lists | 353 |
+| Indexes: `WriteView`, `PatientIndex`, `LongArray` and `int[]` | 242 |
+
+No class has more than an eighth. The decoded pages of the directory and the rosters, with their IDs, are about 70%, so flat bytes would need pages that stay encoded
+until an entry is used. Flattening one class, such as the last operation with its 11%, would save about 0.5% of a storm.
+
+## Options
+
+| Threshold | Heap at the starts of the last cycles, MB | Highest use, MB | Full collections or evacuation failures |
+| --- | --- | --- | --- |
+| Adaptive, six nodes | 313 to 560 | 748 to 882 | None |
+| `-XX:-G1UseAdaptiveIHOP -XX:InitiatingHeapOccupancyPercent=62`, three nodes of a later build | 592 to 607 | 830 to 876 | None |
+
+The fixed threshold leaves a quarter of the heap between cycles, which is more than a storm promotes. It is not the default, because an import overshot it by up to 15% of the heap
+with about one core for each server. A server with four cores promotes faster and has the same single marking thread, so its import may end in full collections. A full-size import must decide that.
+
+## Allocation
+
+In a storm's allocation profile, the largest site had 10%: `IntList.reserve`, in the builds of blocks. Folds of journals had 24% in all, and no other site more than 6%.
