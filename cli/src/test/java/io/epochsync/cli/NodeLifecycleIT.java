@@ -164,6 +164,7 @@ final class NodeLifecycleIT {
       }
       Conditions.waitUntil("node 0 can stop", () -> admin.run("node ok-to-stop 0").exitCode() == 0);
       admin.runUnsuccessfully("node ok-to-stop 0 1");
+      assertThat(admin.run("node batches").output()).containsPattern("batch 3\\W+2");
       cluster.killNode(2);
       admin.runUnsuccessfully("node ok-to-stop 0");
       Conditions.waitUntil(

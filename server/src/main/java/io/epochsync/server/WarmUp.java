@@ -64,7 +64,8 @@ final class WarmUp implements AutoCloseable {
     var filter = new HeldWriteService.Filter(team, null, null, false, null, null);
     for (int attempt = 1; ; attempt++) {
       try {
-        var listing = service.listHeldWrites(filter, null, null, limit).get();
+        var listing =
+            service.listHeldWrites(filter, null, null, limit, /* allowsPartial= */ false).get();
         var _ = Response.createListing("held", listing, HeldDocuments::describeWrite).body().get();
         return;
       } catch (ExecutionException failure) {

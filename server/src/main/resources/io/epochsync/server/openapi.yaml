@@ -317,7 +317,7 @@ paths:
       operationId: listAllPatients
       summary: List all patients in ID order
       security: [{token: ["admin:access"]}, {token: ["admin:read"]}]
-      parameters: [{$ref: "#/components/parameters/after"}, {$ref: "#/components/parameters/limit"}]
+      parameters: [{$ref: "#/components/parameters/after"}, {$ref: "#/components/parameters/limit"}, {$ref: "#/components/parameters/allowPartial"}]
       responses:
         "200":
           description: Success
@@ -528,6 +528,7 @@ paths:
         - $ref: "#/components/parameters/userFilter"
         - $ref: "#/components/parameters/after"
         - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/allowPartial"
       responses:
         "200":
           description: Success
@@ -616,6 +617,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/after"
         - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/allowPartial"
       responses:
         "200":
           description: Success
@@ -686,6 +688,7 @@ paths:
         - $ref: "#/components/parameters/since"
         - $ref: "#/components/parameters/after"
         - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/allowPartial"
       responses:
         "200":
           description: Success
@@ -1042,6 +1045,7 @@ components:
     userFilter: {name: user, in: query, schema: {$ref: "#/components/schemas/IdentityId"}}
     since: {name: since, in: query, schema: {$ref: "#/components/schemas/Time"}}
     after: {name: after, in: query, description: The `next` of the previous response., schema: {type: string}}
+    allowPartial: {name: allowPartial, in: query, description: Leave out the partitions that do not answer within 3 s., schema: {type: boolean, default: false}}
     limit: {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}}
 
   responses:
@@ -1360,6 +1364,10 @@ components:
         device: {$ref: "#/components/schemas/IdentityId"}
         isRevoked: {type: boolean, description: Whether it is revoked for all users.}
         devices: {type: array, items: {$ref: "#/components/schemas/Device"}}
+    UnavailablePartitions:
+      description: With allowPartial, the partitions whose items this page lacks.
+      type: array
+      items: {type: integer}
     DirectoryList:
       type: object
       required: [patients, next]
@@ -1375,6 +1383,7 @@ components:
               assignmentEpoch: {type: integer, format: int64}
               hasLegalHold: {type: boolean}
         next: {type: [string, "null"]}
+        unavailablePartitions: {$ref: "#/components/schemas/UnavailablePartitions"}
     LegalHoldRequest:
       type: object
       properties:
@@ -1476,6 +1485,7 @@ components:
       properties:
         held: {type: array, items: {$ref: "#/components/schemas/HeldWrite"}}
         next: {type: [string, "null"]}
+        unavailablePartitions: {$ref: "#/components/schemas/UnavailablePartitions"}
     HeldWrite:
       type: object
       required: [patient, key, user, device, reason, status, heldAt]
@@ -1635,6 +1645,7 @@ components:
         total: {type: integer, format: int64}
         purges: {type: array, items: {$ref: "#/components/schemas/Purge"}}
         next: {type: [string, "null"]}
+        unavailablePartitions: {$ref: "#/components/schemas/UnavailablePartitions"}
     Purge:
       type: object
       required: [purge, scope, patient, records, status, actor, reference, fencedAt, erasedAt]
@@ -1666,6 +1677,7 @@ components:
       properties:
         events: {type: array, items: {$ref: "#/components/schemas/AuditEvent"}}
         next: {type: [string, "null"]}
+        unavailablePartitions: {$ref: "#/components/schemas/UnavailablePartitions"}
     AuditEvent:
       type: object
       required: [at, actor, action, patient, user, teams, records, device, key, purge]

@@ -265,7 +265,10 @@ final class ErasureTest {
     AdminService.PurgeStatus status = fixture.readStatus(purge);
     assertThat(status.purge().stage()).isNotEqualTo(Purge.Stage.ERASED);
     assertThat(status.pendingReplicas()).containsExactly(2);
-    assertThat(fixture.callNode(process -> process.getReportService().listPurges(null, 10)).items())
+    assertThat(
+            fixture
+                .callNode(process -> process.getReportService().listPurges(null, 10, false))
+                .items())
         .noneMatch(listed -> listed.stage() == Purge.Stage.ERASED);
     if (pausesOtherNodes) {
       node.startProcess();

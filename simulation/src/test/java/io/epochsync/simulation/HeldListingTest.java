@@ -253,7 +253,8 @@ final class HeldListingTest {
                         new HeldWriteService.Filter(team, patient, null, false, null, null),
                         null,
                         null,
-                        10))
+                        10,
+                        false))
         .thenApply(page -> page.items().stream().map(HeldWriteService.HeldSummary::key).toList());
   }
 }

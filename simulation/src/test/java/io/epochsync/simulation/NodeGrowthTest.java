@@ -18,10 +18,12 @@ final class NodeGrowthTest {
   private static final int SMALL_NODE_COUNT = 30;
   private static final int LARGE_NODE_COUNT = Integer.getInteger("growth.nodeCount", 90);
   private static final double MAX_GROWTH = 1.2;
-  private static final int REASSIGNMENT_COUNT = 20;
+  private static final int REASSIGNMENT_COUNT = 40;
 
   /** A multiple of every periodic interval. */
-  private static final long WINDOW_MILLIS = 10_000;
+  private static final long WINDOW_MILLIS = 3_000;
+
+  private static final long RECOVERY_MILLIS = 10_000;
 
   /**
    * @param restartLinkCount the pairs of nodes that exchange a frame only because one node restarts
@@ -69,12 +71,13 @@ final class NodeGrowthTest {
         scenario.awaitResult(scenario.administrator.createTeam("t" + index));
         scenario.importPatient("p" + index, "t" + index);
       }
-      scenario.scheduler.runFor(WINDOW_MILLIS);
+      scenario.scheduler.runFor(RECOVERY_MILLIS);
 
-      long idleFrameCount = countFrames(() -> {});
+      long idleFrameCount = countFrames(WINDOW_MILLIS, () -> {});
       Set<Set<Integer>> idleLinks = Set.copyOf(links);
-      long reassignmentFrameCount = countFrames(this::reassignPatients) - idleFrameCount;
-      countFrames(this::restartNode);
+      long reassignmentFrameCount =
+          countFrames(WINDOW_MILLIS, this::reassignPatients) - idleFrameCount;
+      countFrames(RECOVERY_MILLIS, this::restartNode);
       assertThat(nodes).allMatch(SimulatedNode::isReady);
       links.removeAll(idleLinks);
       return new Costs(
@@ -99,8 +102,8 @@ final class NodeGrowthTest {
       node.startProcess();
     }
 
-    private long countFrames(Runnable action) {
-      long endMillis = scenario.scheduler.getTimeMillis() + WINDOW_MILLIS;
+    private long countFrames(long durationMillis, Runnable action) {
+      long endMillis = scenario.scheduler.getTimeMillis() + durationMillis;
       frameCount = 0;
       links.clear();
       action.run();

@@ -246,7 +246,8 @@ final class Simulator {
                           new HeldWriteService.Filter(null, null, null, false, null, null),
                           null,
                           after,
-                          100));
+                          100,
+                          false));
       writes.addAll(page.items());
       next = page.next();
     } while (next != null);

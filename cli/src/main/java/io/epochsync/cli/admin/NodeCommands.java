@@ -1,11 +1,13 @@
 package io.epochsync.cli.admin;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.epochsync.cluster.runtime.ControlConfig;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -56,6 +58,20 @@ final class NodeCommands extends AdminSubcommand {
         .printDocument(
             Json.MAPPER.createObjectNode().put("isOkToStop", reason == null).put("reason", reason));
     return reason == null ? 0 : 1;
+  }
+
+  @Command(
+      name = "batches",
+      description = "List batches of nodes that share no partition, and so can restart together.")
+  void listBatches() throws IOException {
+    List<List<Integer>> batches = StopCheck.planBatches(getClient().send("GET", "/cluster"));
+    ObjectNode text = Json.MAPPER.createObjectNode();
+    for (List<Integer> batch : batches) {
+      text.put(
+          "batch " + (text.size() + 1),
+          batch.stream().map(String::valueOf).collect(Collectors.joining(" ")));
+    }
+    getOutput().printDocument(Json.MAPPER.valueToTree(Map.of("batches", batches)), text);
   }
 
   @Command(name = "drain", description = "Move all replicas off a node, which stays a member.")

@@ -1,9 +1,14 @@
 package io.epochsync.cli.admin;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +33,7 @@ final class StopCheck {
     }
     IntPredicate isRemaining = node -> !nodes.contains(node) && "up".equals(healthByNode.get(node));
     List<String> groups =
-        Stream.concat(status.path("partitions").valueStream(), Stream.of(status.path("controller")))
+        streamGroups(status)
             .filter(
                 group ->
                     group.findValues("node").stream()
@@ -39,6 +44,37 @@ final class StopCheck {
     return groups.isEmpty()
         ? null
         : "these partitions would have no serving majority: " + String.join(", ", groups);
+  }
+
+  /** Divides the nodes into batches in which no two share a partition or the controller. */
+  static List<List<Integer>> planBatches(JsonNode status) {
+    Map<Integer, Set<Integer>> neighborsByNode = new TreeMap<>();
+    status
+        .path("nodes")
+        .valueStream()
+        .filter(node -> !node.path("mode").asText().equals("removed"))
+        .forEach(node -> neighborsByNode.put(node.path("id").asInt(), new HashSet<>()));
+    streamGroups(status)
+        .map(group -> group.findValues("node").stream().map(JsonNode::asInt).toList())
+        .forEach(
+            nodes ->
+                nodes.forEach(
+                    node ->
+                        neighborsByNode.computeIfAbsent(node, _ -> new HashSet<>()).addAll(nodes)));
+    List<List<Integer>> batches = new ArrayList<>();
+    neighborsByNode.forEach(
+        (node, neighbors) ->
+            batches.stream()
+                .filter(batch -> Collections.disjoint(neighbors, batch))
+                .findFirst()
+                .ifPresentOrElse(
+                    batch -> batch.add(node), () -> batches.add(new ArrayList<>(List.of(node)))));
+    return batches;
+  }
+
+  private static Stream<JsonNode> streamGroups(JsonNode status) {
+    return Stream.concat(
+        status.path("partitions").valueStream(), Stream.of(status.path("controller")));
   }
 
   /** A learner can become a voter at any time, so it counts toward the size of the majority. */

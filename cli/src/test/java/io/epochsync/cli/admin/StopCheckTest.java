@@ -10,6 +10,19 @@ import org.junit.jupiter.api.Test;
 
 final class StopCheckTest {
   @Test
+  void nodesOfABatchShareNeitherAPartitionNorTheController() throws IOException {
+    JsonNode status =
+        new ObjectMapper()
+            .readTree(
+                """
+                {"nodes": [{"id": 0}, {"id": 1}, {"id": 2}, {"id": 3}, {"id": 4}, {"id": 5, "mode": "removed"}],
+                 "controller": {"replicas": [{"node": 0}, {"node": 2}]},
+                 "partitions": [{"replicas": [{"node": 0}, {"node": 1}]}, {"replicas": [{"node": 2}, {"node": 3}]}]}
+                """);
+    assertThat(StopCheck.planBatches(status)).containsExactly(List.of(0, 3, 4), List.of(1, 2));
+  }
+
+  @Test
   void replicaThatIsNotCaughtUpCountsForNoMajority() throws IOException {
     JsonNode status =
         new ObjectMapper()

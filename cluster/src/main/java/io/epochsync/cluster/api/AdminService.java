@@ -60,15 +60,24 @@ public interface AdminService {
 
   /**
    * Part of a list. {@code next} is the {@code after} of the next part, or null at the end. {@code
-   * total} is the size of the whole list, if it is known.
+   * total} is the size of the whole list, if it is known. {@code unavailablePartitions} is null
+   * unless the caller has allowed a partial result, which lacks the items of those.
    */
-  record Listing<T>(List<T> items, @Nullable String next, @Nullable Long total) {
+  record Listing<T>(
+      List<T> items,
+      @Nullable String next,
+      @Nullable Long total,
+      @Nullable List<Integer> unavailablePartitions) {
     public Listing(List<T> items, @Nullable String next) {
-      this(items, next, null);
+      this(items, next, null, null);
     }
 
     public Listing<T> withTotal(long count) {
-      return new Listing<>(items, next, count);
+      return new Listing<>(items, next, count, unavailablePartitions);
+    }
+
+    public Listing<T> withUnavailablePartitions(List<Integer> partitions) {
+      return new Listing<>(items, next, total, partitions);
     }
 
     /** Returns the first {@code limit} of {@code sorted}, which has more if the list goes on. */

@@ -109,7 +109,11 @@ public interface HeldWriteService {
    * needs one of its teams or a patient.
    */
   CompletableFuture<Listing<HeldSummary>> listHeldWrites(
-      Filter filter, @Nullable Reviewer reviewer, @Nullable String after, int limit);
+      Filter filter,
+      @Nullable Reviewer reviewer,
+      @Nullable String after,
+      int limit,
+      boolean allowsPartial);
 
   /** Returns the teams of {@code reviewer} whose held writes it finds now. */
   CompletableFuture<List<String>> listPermittedTeams(Reviewer reviewer);

@@ -38,7 +38,7 @@ public interface ReportService {
 
   /** Returns all patients that are not purged, with or without a team, in ID order. */
   CompletableFuture<AdminService.Listing<Directory.PatientListing>> listAllPatients(
-      @Nullable String after, int limit);
+      @Nullable String after, int limit, boolean allowsPartial);
 
   /** Returns members in order of user ID. */
   CompletableFuture<AdminService.Listing<Member>> listMembers(
@@ -53,11 +53,12 @@ public interface ReportService {
       String team, @Nullable String after, int limit);
 
   /** Returns purges, newest first. */
-  CompletableFuture<AdminService.Listing<Purge>> listPurges(@Nullable String after, int limit);
+  CompletableFuture<AdminService.Listing<Purge>> listPurges(
+      @Nullable String after, int limit, boolean allowsPartial);
 
   /** Returns events, oldest first. */
   CompletableFuture<AdminService.Listing<AuditEvent>> listAuditEvents(
-      AuditFilter filter, @Nullable String after, int limit);
+      AuditFilter filter, @Nullable String after, int limit, boolean allowsPartial);
 
   /** Returns the devices that have lost {@code patient} in a team, and may still hold it. */
   CompletableFuture<List<DeviceSync>> listPendingDevices(String patient);

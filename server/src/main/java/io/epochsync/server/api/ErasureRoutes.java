@@ -22,7 +22,7 @@ final class ErasureRoutes {
   List<Route> getRoutes() {
     return List.of(
         Route.create(
-            "GET /v1/admin/purges?after&limit",
+            "GET /v1/admin/purges?after&limit&allowPartial",
             this::listPurges,
             Permission.PURGE,
             Permission.READ),
@@ -45,7 +45,7 @@ final class ErasureRoutes {
     return services
         .reports()
         .get()
-        .listPurges(request.findQuery("after"), request.getLimit())
+        .listPurges(request.findQuery("after"), request.getLimit(), request.allowsPartial())
         .thenApply(
             listing -> Response.createListing("purges", listing, AuditDocuments::describePurge));
   }

@@ -42,7 +42,7 @@ final class HeldRoutes {
     List<Route> routes = new ArrayList<>(getDecisionRoutes());
     routes.add(
         Route.create(
-            "GET /v1/admin/held?team&patient&search&status&reason&user&after&limit",
+            "GET /v1/admin/held?team&patient&search&status&reason&user&after&limit&allowPartial",
             this::listHeldWrites,
             Permission.READ,
             Permission.REVIEW));
@@ -116,7 +116,8 @@ final class HeldRoutes {
             filter,
             findReviewer(request, Permission.READ),
             request.findQuery("after"),
-            request.getLimit())
+            request.getLimit(),
+            request.allowsPartial())
         .thenApply(
             listing -> Response.createListing("held", listing, HeldDocuments::describeWrite));
   }

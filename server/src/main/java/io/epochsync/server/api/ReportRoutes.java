@@ -36,11 +36,11 @@ final class ReportRoutes {
         createAccessRoute("GET /v1/admin/teams/{team}/members?after&limit", this::listMembers),
         createAccessRoute("GET /v1/admin/teams/{team}/patients?after&limit", this::listPatients),
         createAccessRoute("GET /v1/admin/teams/{team}/devices?after&limit", this::listDevices),
-        createAccessRoute("GET /v1/admin/patients?after&limit", this::listAllPatients),
+        createAccessRoute("GET /v1/admin/patients?after&limit&allowPartial", this::listAllPatients),
         createAccessRoute("GET /v1/admin/users/{user}", this::readUser),
         createAccessRoute("GET /v1/admin/devices/{device}", this::readDevice),
         Route.create(
-            "GET /v1/admin/audit?patient&user&since&after&limit",
+            "GET /v1/admin/audit?patient&user&since&after&limit&allowPartial",
             this::listEvents,
             Permission.READ),
         Route.create("POST /v1/admin/explain-cursor", this::explainCursor, Permission.READ)
@@ -97,7 +97,8 @@ final class ReportRoutes {
     return services
         .reports()
         .get()
-        .listAllPatients(request.findQueryIdentifier("after"), request.getLimit())
+        .listAllPatients(
+            request.findQueryIdentifier("after"), request.getLimit(), request.allowsPartial())
         .thenApply(
             listing -> Response.createListing("patients", listing, ReportRoutes::describePatient));
   }
@@ -135,7 +136,8 @@ final class ReportRoutes {
     return services
         .reports()
         .get()
-        .listAuditEvents(filter, request.findQuery("after"), request.getLimit())
+        .listAuditEvents(
+            filter, request.findQuery("after"), request.getLimit(), request.allowsPartial())
         .thenApply(
             listing -> Response.createListing("events", listing, AuditDocuments::describeEvent));
   }

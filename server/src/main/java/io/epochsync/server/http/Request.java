@@ -77,6 +77,15 @@ public record Request(
     return values == null ? null : values.getFirst();
   }
 
+  /** Returns the parameter {@code allowPartial} of a listing, which is false by default. */
+  public boolean allowsPartial() {
+    String text = findQuery("allowPartial");
+    if (text != null && !text.equals("true") && !text.equals("false")) {
+      throw new ApiException(ErrorCode.INVALID_REQUEST, "allowPartial must be true or false");
+    }
+    return "true".equals(text);
+  }
+
   public @Nullable String findQueryIdentifier(String name) {
     String value = findQuery(name);
     return value == null ? null : Parameters.requireIdentifier(name, value);

@@ -49,6 +49,9 @@ public record Response(
               Documents.createObject()
                   .putPOJO(name, listing.items().stream().map(describeItem).toList())
                   .put("next", listing.next());
+          if (listing.unavailablePartitions() != null) {
+            document.putPOJO("unavailablePartitions", listing.unavailablePartitions());
+          }
           return Documents.encode(
               listing.total() == null ? document : document.put("total", listing.total()));
         });

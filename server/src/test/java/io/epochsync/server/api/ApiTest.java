@@ -102,6 +102,18 @@ class ApiTest {
   }
 
   @Test
+  void listingNamesUnavailablePartitionsOnlyWithAllowPartial() throws Exception {
+    for (String listing : List.of("patients", "purges", "audit", "held")) {
+      String call = "GET /v1/admin/" + listing + "?allowPartial=";
+      assertThat(node.callAsAdmin(call + "true", "").get("unavailablePartitions"))
+          .hasToString("[]");
+      assertThat(node.callAsAdmin(call + "false", "").has("unavailablePartitions")).isFalse();
+      assertThat(node.sendRequest(call + "yes", "", node.createAdminToken("admin")).body())
+          .contains("allowPartial must be true or false");
+    }
+  }
+
+  @Test
   void followedStreamDeliversChangesAndEndsWhenItsTokenExpires() throws Exception {
     node.createTeam("stream", "nurse", "followed", "first");
     long expirySeconds = Instant.now().getEpochSecond() + 5;

@@ -87,7 +87,8 @@ public final class NoteWriter {
     return administrator
         .repeatCall(
             "list held writes",
-            process -> process.getHeldWriteService().listHeldWrites(filter, null, null, 1000),
+            process ->
+                process.getHeldWriteService().listHeldWrites(filter, null, null, 1000, false),
             listing -> assertThat(listing.next()).as("the next page of held writes").isNull())
         .thenApply(
             listing ->

@@ -4,7 +4,6 @@ import io.epochsync.cluster.api.AdminService;
 import io.epochsync.cluster.api.ReportService;
 import io.epochsync.cluster.data.replica.PartitionCall;
 import io.epochsync.cluster.data.replica.PartitionReplica;
-import io.epochsync.cluster.data.routing.PartitionRouter;
 import io.epochsync.cluster.runtime.RpcTypes;
 import io.epochsync.cluster.spi.ClusterView;
 import io.epochsync.consensus.runtime.EventLoop;
@@ -59,7 +58,7 @@ public final class AuditTrail {
 
   static CompletableFuture<AdminService.Listing<AuditEvent>> listEvents(
       ClusterView view,
-      PartitionRouter router,
+      ListingCalls calls,
       ReportService.AuditFilter filter,
       @Nullable String after,
       int limit) {
@@ -72,11 +71,13 @@ public final class AuditTrail {
     return listing
         .readResponses(
             (partition, partLimit) ->
-                router.callLeader(
-                    partition,
-                    LIST,
-                    new Query(
-                        start, Math.max(0, filter.sinceMillis()), filter.target(), partLimit)),
+                calls
+                    .callLeader(
+                        partition,
+                        LIST,
+                        new Query(
+                            start, Math.max(0, filter.sinceMillis()), filter.target(), partLimit))
+                    .thenApply(response -> response.orElse(new Response(List.of(), false, false))),
             Response::toPrefix,
             order)
         .thenApply(
@@ -89,7 +90,8 @@ public final class AuditTrail {
                       last -> formatPosition(last.position));
               return new AdminService.Listing<>(
                   page.items().stream().map(Item::event).toList(), page.next());
-            });
+            })
+        .thenApply(calls::addUnavailablePartitions);
   }
 
   private static String formatPosition(Position position) {

@@ -8,7 +8,6 @@ import io.epochsync.cluster.api.HeldWriteService.HeldSummary;
 import io.epochsync.cluster.data.replica.PartitionCall;
 import io.epochsync.cluster.data.replica.PartitionReplica;
 import io.epochsync.cluster.data.routing.Directories;
-import io.epochsync.cluster.data.routing.PartitionRouter;
 import io.epochsync.cluster.runtime.RpcTypes;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.core.directory.PatientEntry;
@@ -62,7 +61,7 @@ public final class HeldWriteListing {
           .thenComparing(HeldSummary::key);
 
   private final EventLoop loop;
-  private final PartitionRouter router;
+  private final ListingCalls calls;
   private final Directories directories;
 
   /** {@code home} is the expected home of the patient of {@code filter}. */
@@ -126,9 +125,9 @@ public final class HeldWriteListing {
   /** The homes of one answer, which ends after {@code endPatient} unless that is null. */
   private record Selection(List<Home> homes, @Nullable String endPatient, boolean isMoving) {}
 
-  HeldWriteListing(EventLoop loop, PartitionRouter router, Directories directories) {
+  HeldWriteListing(EventLoop loop, ListingCalls calls, Directories directories) {
     this.loop = loop;
-    this.router = router;
+    this.calls = calls;
     this.directories = directories;
   }
 
@@ -193,7 +192,7 @@ public final class HeldWriteListing {
 
   /** Asks again if the content of a selected home was deleted before it was read. */
   private CompletableFuture<List<Reply>> callAllPartitions(Query query) {
-    return router
+    return calls
         .callAllLeaders(LIST, query)
         .thenCompose(
             replies ->

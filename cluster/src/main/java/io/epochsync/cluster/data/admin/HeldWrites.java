@@ -94,7 +94,12 @@ public final class HeldWrites implements HeldWriteService {
 
   @Override
   public CompletableFuture<AdminService.Listing<HeldSummary>> listHeldWrites(
-      Filter filter, @Nullable Reviewer reviewer, @Nullable String after, int limit) {
+      Filter filter,
+      @Nullable Reviewer reviewer,
+      @Nullable String after,
+      int limit,
+      boolean allowsPartial) {
+    ListingCalls calls = new ListingCalls(loop, router, allowsPartial);
     return runAsReviewer(
         reviewer,
         permitted ->
@@ -102,10 +107,11 @@ public final class HeldWrites implements HeldWriteService {
                 .thenCompose(
                     isVisible ->
                         isVisible
-                            ? new HeldWriteListing(loop, router, directories)
+                            ? new HeldWriteListing(loop, calls, directories)
                                 .listWrites(filter, after, limit)
                             : completedFuture(
-                                new AdminService.Listing<HeldSummary>(List.of(), null))));
+                                new AdminService.Listing<HeldSummary>(List.of(), null)))
+                .thenApply(calls::addUnavailablePartitions));
   }
 
   @Override

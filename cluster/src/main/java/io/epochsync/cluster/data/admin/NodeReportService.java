@@ -101,9 +101,14 @@ public final class NodeReportService implements ReportService {
 
   @Override
   public CompletableFuture<AdminService.Listing<Directory.PatientListing>> listAllPatients(
-      @Nullable String after, int limit) {
+      @Nullable String after, int limit, boolean allowsPartial) {
     return runOnLoop(
-        () -> PatientListing.listPatients(view, router, after == null ? "" : after, limit));
+        () ->
+            PatientListing.listPatients(
+                view,
+                new ListingCalls(loop, router, allowsPartial),
+                after == null ? "" : after,
+                limit));
   }
 
   @Override
@@ -149,14 +154,20 @@ public final class NodeReportService implements ReportService {
 
   @Override
   public CompletableFuture<AdminService.Listing<Purge>> listPurges(
-      @Nullable String after, int limit) {
-    return runOnLoop(() -> PurgeListing.listPurges(view, router, after, limit));
+      @Nullable String after, int limit, boolean allowsPartial) {
+    return runOnLoop(
+        () ->
+            PurgeListing.listPurges(
+                view, new ListingCalls(loop, router, allowsPartial), after, limit));
   }
 
   @Override
   public CompletableFuture<AdminService.Listing<AuditEvent>> listAuditEvents(
-      AuditFilter filter, @Nullable String after, int limit) {
-    return runOnLoop(() -> AuditTrail.listEvents(view, router, filter, after, limit));
+      AuditFilter filter, @Nullable String after, int limit, boolean allowsPartial) {
+    return runOnLoop(
+        () ->
+            AuditTrail.listEvents(
+                view, new ListingCalls(loop, router, allowsPartial), filter, after, limit));
   }
 
   @Override

@@ -2,7 +2,6 @@ package io.epochsync.cluster.data.admin;
 
 import io.epochsync.cluster.api.AdminService;
 import io.epochsync.cluster.data.replica.PartitionCall;
-import io.epochsync.cluster.data.routing.PartitionRouter;
 import io.epochsync.cluster.runtime.RpcTypes;
 import io.epochsync.cluster.spi.ClusterView;
 import io.epochsync.core.directory.Directory;
@@ -33,10 +32,10 @@ public final class PatientListing {
 
   /** Purged patients are dropped after the merge, so that the work for one page is bounded. */
   static CompletableFuture<AdminService.Listing<Directory.PatientListing>> listPatients(
-      ClusterView view, PartitionRouter router, String after, int limit) {
+      ClusterView view, ListingCalls calls, String after, int limit) {
     MergedListing listing = new MergedListing(limit, view.getPartitionCount());
     int partitionLimit = listing.getPartitionLimit();
-    return router
+    return calls
         .callAllLeaders(LIST, new Query(after, partitionLimit))
         .thenApply(
             responses ->
@@ -57,6 +56,7 @@ public final class PatientListing {
             page ->
                 new AdminService.Listing<>(
                     page.items().stream().filter(item -> !item.entry().isPurged()).toList(),
-                    page.next()));
+                    page.next()))
+        .thenApply(calls::addUnavailablePartitions);
   }
 }

@@ -4,7 +4,6 @@ import io.epochsync.cluster.api.AdminService;
 import io.epochsync.cluster.data.erasure.SweepCoordinator;
 import io.epochsync.cluster.data.replica.PartitionCall;
 import io.epochsync.cluster.data.replica.PartitionReplica;
-import io.epochsync.cluster.data.routing.PartitionRouter;
 import io.epochsync.cluster.runtime.RpcTypes;
 import io.epochsync.cluster.spi.ClusterView;
 import io.epochsync.consensus.runtime.EventLoop;
@@ -38,6 +37,8 @@ public final class PurgeListing {
   record Query(Position after, MergedListing.PartLimit limit) {}
 
   record Response(List<Purge> purges, boolean hasMore, boolean isPartial, long total) {
+    static final Response EMPTY = new Response(List.of(), false, false, 0);
+
     MergedListing.Prefix<Purge> toPrefix() {
       return new MergedListing.Prefix<>(purges, hasMore, isPartial);
     }
@@ -51,16 +52,18 @@ public final class PurgeListing {
   private PurgeListing() {}
 
   static CompletableFuture<AdminService.Listing<Purge>> listPurges(
-      ClusterView view, PartitionRouter router, @Nullable String after, int limit) {
+      ClusterView view, ListingCalls calls, @Nullable String after, int limit) {
     Position position = after == null ? new Position(Long.MAX_VALUE, "") : parsePosition(after);
     MergedListing listing = new MergedListing(limit, view.getPartitionCount());
     return listing
         .readResponses(
             (partition, partLimit) ->
-                router.callLeader(partition, LIST, new Query(position, partLimit)),
+                calls
+                    .callLeader(partition, LIST, new Query(position, partLimit))
+                    .thenApply(response -> response.orElse(Response.EMPTY)),
             Response::toPrefix,
             PURGE_ORDER)
-        .thenCompose(responses -> checkErasures(router, responses))
+        .thenCompose(responses -> checkErasures(calls, responses))
         .thenApply(
             responses ->
                 listing
@@ -69,24 +72,25 @@ public final class PurgeListing {
                         PURGE_ORDER,
                         PurgeListing::countRecords,
                         last -> last.fencedAtMillis() + "-" + last.id())
-                    .withTotal(responses.stream().mapToLong(Response::total).sum()));
+                    .withTotal(responses.stream().mapToLong(Response::total).sum()))
+        .thenApply(calls::addUnavailablePartitions);
   }
 
   private static CompletableFuture<List<Response>> checkErasures(
-      PartitionRouter router, List<Response> responses) {
+      ListingCalls calls, List<Response> responses) {
     if (responses.stream()
         .flatMap(response -> response.purges.stream())
         .noneMatch(purge -> purge.stage() == Purge.Stage.ERASED)) {
       return CompletableFuture.completedFuture(responses);
     }
-    return router
+    return calls
         .callLeader(
             SweepCoordinator.PARTITION,
             SweepCoordinator.LIST_PENDING_NODES,
             SweepCoordinator.PurgePosition.ERASED)
         .thenApply(
             pending ->
-                pending.nodes().isEmpty()
+                pending.isPresent() && pending.get().nodes().isEmpty()
                     ? responses
                     : responses.stream().map(Response::withoutErasures).toList());
   }

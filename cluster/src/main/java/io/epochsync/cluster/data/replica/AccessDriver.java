@@ -14,7 +14,9 @@ import io.epochsync.core.access.AccessOutcome;
 import io.epochsync.core.access.AccessResult;
 import io.epochsync.core.command.Command;
 import io.epochsync.core.directory.Directory;
+import io.epochsync.core.message.OutboxPosition;
 import io.epochsync.core.model.TeamRef;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -63,6 +65,7 @@ public final class AccessDriver {
   private final Directory directory;
   private final StoreJobs store;
   private final CommandQueue commands;
+  private final OutboxShipper shipper;
   private final Map<Long, Waiter> waiters = new LinkedHashMap<>();
   private final Map<Long, CompletableFuture<Void>> completionsByRequest = new LinkedHashMap<>();
   private final Retrier retrier;
@@ -84,7 +87,9 @@ public final class AccessDriver {
       AdmissionQueue purges,
       Directory directory,
       StoreJobs store,
-      CommandQueue commands) {
+      CommandQueue commands,
+      OutboxShipper shipper) {
+    this.shipper = shipper;
     this.loop = loop;
     this.config = config;
     this.fences = fences;
@@ -208,6 +213,7 @@ public final class AccessDriver {
     Waiter waiter = waiters.get(requestId);
     if (waiter == null) {
       String target = submit.target().id();
+      List<OutboxPosition> messages = new ArrayList<>();
       waiter =
           new Waiter(
               new CompletableFuture<>(),
@@ -218,7 +224,10 @@ public final class AccessDriver {
                       failRequest(
                           requestId,
                           new UnavailableException(
-                              "the access change of " + target + " has not finished yet"))));
+                              "the access change of "
+                                  + target
+                                  + " has not finished yet"
+                                  + describePendingPartitions(messages)))));
       waiters.put(requestId, waiter);
       CompletableFuture<AccessOutcome> outcome = waiter.outcome;
       CompletableFuture<Void> start = waiter.start;
@@ -229,6 +238,9 @@ public final class AccessDriver {
                   .commit(command, deadline)
                   .thenRun(
                       () -> {
+                        if (concernsAllPartitions(submit.request().operation())) {
+                          messages.addAll(shipper.listUndeliveredEnds());
+                        }
                         if (!outcome.isDone() && directory.isRunning(submit.target(), requestId)) {
                           start.complete(null);
                         }
@@ -245,6 +257,21 @@ public final class AccessDriver {
           });
     }
     return waiter;
+  }
+
+  private static boolean concernsAllPartitions(AccessOperation operation) {
+    return operation.getOriginal() instanceof AccessOperation.SetSuspension
+        || operation.getOriginal() instanceof AccessOperation.RevokeSharedDevice;
+  }
+
+  private String describePendingPartitions(List<OutboxPosition> messages) {
+    List<Integer> partitions =
+        messages.stream()
+            .filter(end -> shipper.getDeliveredSequence(end.destination()) < end.sequence())
+            .map(OutboxPosition::destination)
+            .sorted()
+            .toList();
+    return partitions.isEmpty() ? "" : "; partitions " + partitions + " are pending";
   }
 
   /** A purge is not submitted if its {@code outcome} has failed while it waited for admission. */

@@ -154,6 +154,15 @@ public final class OutboxShipper {
     return link == null ? 0 : link.deliveredSequence;
   }
 
+  /** Returns the end of each outbox that has undelivered messages. */
+  List<OutboxPosition> listUndeliveredEnds() {
+    return links.values().stream()
+        .filter(link -> link.deliveredSequence < link.outbox.getLastSequence())
+        .map(
+            link -> new OutboxPosition(link.outbox.getDestination(), link.outbox.getLastSequence()))
+        .toList();
+  }
+
   /** Completes when the destination has committed everything up to {@code position}. */
   public CompletableFuture<Long> awaitDelivery(OutboxPosition position) {
     if (closure != null) {

@@ -118,7 +118,8 @@ public final class PartitionLeader {
             purges,
             replica.getState().getDirectory(),
             replica.store,
-            commands);
+            commands,
+            shipper);
     replica.getState().getOutboxes().forEach(shipper::scheduleDelivery);
     replica.getState().getOutgoingHandoffs().listHandoffs().forEach(handoffs::scheduleHandoff);
     replica.getState().getDirectory().listPendingFences().forEach(access::scheduleFence);
