@@ -32,6 +32,7 @@ The first case above therefore stays undetected for about a second after a remov
 
 - The first version renewed only in the fences that the directory awaits. A move between two teams has none, because its handoff runs the fence. The simulation then served the moved patient after a restore. The renewal is now part of every fence.
 - The directory first renewed after the operation, as in 0.4.0. The simulation had never had markers, and `AccessLatencyTest` then counted 19.1 network delays for a revoke, above its limit of 19. The renewal now overlaps the operation.
+- To see whether the operation has started, the leader read its directory page, which a seed with a tiny cache had evicted. Without that page it now renews at the end.
 
 ## Tests
 

@@ -21,6 +21,10 @@ A node that has heard from a new process, also through others, refuses the earli
 - **Closing the socket without a notice.** A request that crosses it is lost, and its caller waits for a timeout of 1.5 s.
 - **A timeout of seconds.** A new connection costs a TLS handshake on both main state threads, and an idle one only memory. In a large cluster, two nodes that share no group exchange a message every few minutes.
 
+## A failure
+
+The first version also closed an ending connection at its next idle check, without waiting for the peer. A test that runs those checks in a row then lost a frame on a busy machine. TCP's timeout already covers a peer that has vanished.
+
 ## Eviction
 
 Several peers fence the same process with different sequences. Full lists would then evict different fences, and their sums would differ for good. All nodes now keep the highest sequence.

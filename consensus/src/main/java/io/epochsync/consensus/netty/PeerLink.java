@@ -118,7 +118,15 @@ final class PeerLink {
     isDialing = needsConnection();
     if (isDialing) {
       nextDialMillis = loop.getMonotonicMillis() + REDIAL_MILLIS;
-      Futures.continueOnLoop(loop, owner.dial(), _ -> isDialing = false, this::onDialFailure);
+      Futures.continueOnLoop(loop, owner.dial(), _ -> onDialSuccess(), this::onDialFailure);
+    }
+  }
+
+  /** The new session can have ended already. */
+  private void onDialSuccess() {
+    isDialing = false;
+    if (!queuedFrames.isEmpty()) {
+      scheduleDial();
     }
   }
 

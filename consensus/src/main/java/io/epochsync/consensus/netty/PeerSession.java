@@ -10,7 +10,8 @@ import java.util.function.Consumer;
  * they share its packet. Owned by the event loop.
  *
  * <p>Either side ends an idle session with an empty control frame, and then only receives. The
- * other side closes the socket after its queued frames, so no frame is lost.
+ * other side closes the socket after its queued frames, so no frame is lost. If it has vanished,
+ * TCP's timeout for the notice closes the socket.
  */
 final class PeerSession {
   private static final byte[] END_NOTICE = new byte[0];
@@ -71,9 +72,7 @@ final class PeerSession {
   void endIfIdle() {
     if (isUsed) {
       isUsed = false;
-    } else if (isEnding) {
-      connection.close();
-    } else {
+    } else if (!isEnding) {
       isEnding = true;
       connection.queueControlFrame(END_NOTICE);
       connection.flush();

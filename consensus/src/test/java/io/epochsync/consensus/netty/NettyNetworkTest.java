@@ -244,11 +244,11 @@ final class NettyNetworkTest {
 
       node.runOnLoop(node.network::endIdleConnections);
       assertThat(readFrame(peer)).as("the notice of the end").isEmpty();
+      node.runOnLoop(node.network::endIdleConnections);
       peer.getOutputStream().write(encodeFrame(FRAME));
-      assertThat(node.frames.take()).isEqualTo(FRAME);
+      peer.shutdownOutput();
 
-      node.runOnLoop(node.network::endIdleConnections);
-      node.runOnLoop(node.network::endIdleConnections);
+      assertThat(node.frames.take()).isEqualTo(FRAME);
       assertThat(peer.getInputStream().read()).isEqualTo(-1);
     }
     node.runOnLoop(() -> {});

@@ -269,9 +269,9 @@ public final class Directory {
     return operation == null ? null : operation.result();
   }
 
-  /** Returns whether that request has started and not finished. */
+  /** Returns whether that request has started and not finished, or false if that needs a load. */
   public boolean isRunning(Target target, long requestId) {
-    DirectoryEntry entry = findEntry(target);
+    DirectoryEntry entry = store.findLoaded(() -> findEntry(target));
     return entry != null && !entry.queue.isEmpty() && entry.queue.getFirst().id() == requestId;
   }
 
