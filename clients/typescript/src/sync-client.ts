@@ -9,7 +9,7 @@ import { LocalDatabase } from './local/local-database.js';
 import type { LocalState } from './local/local-state.js';
 import type { PatientView } from './local/patient-views.js';
 import type { QueuedMutation } from './local/upload-queue.js';
-import { WITHDRAWAL_REFUSED } from './local/write-tracker.js';
+import { WITHDRAWAL_REFUSED } from './local/write-state.js';
 import { checkIdentifier, MAX_PRIORITY_PATIENTS } from './protocol/limits.js';
 import { validateEdit } from './protocol/mutation.js';
 import type { AwaitingWrite, Edit, ValidEdit } from './protocol/mutation.js';

@@ -18,9 +18,10 @@ import { Replica } from './replica.js';
 import type { TeamReplica } from './replica.js';
 import { RetentionClock } from './retention-clock.js';
 import { FORMAT_VERSION_KEY } from './store-format.js';
-import { isStoredOnServer, UploadQueue } from './upload-queue.js';
+import { UploadQueue } from './upload-queue.js';
 import type { QueuedMutation } from './upload-queue.js';
 import { WriteReplayer } from './write-replayer.js';
+import { isStoredOnServer } from './write-state.js';
 import { WriteTracker } from './write-tracker.js';
 
 /** How long a successful sync proves that no restore has lost an answered write. */
@@ -317,7 +318,7 @@ export class LocalState {
   /** Deletes the writes `keys`, which were stored although `write` has thrown. */
   removeFailedWrites(keys: readonly string[]): void {
     for (const mutation of keys.flatMap((key) => this.queue.get(key) ?? [])) {
-      this.queue.remove(mutation);
+      this.queue.undoEnqueue(mutation);
       this.batch.erasesData = true;
     }
   }

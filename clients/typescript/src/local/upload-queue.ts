@@ -3,6 +3,8 @@ import type { Mutation, MutationResult } from '../protocol/mutation.js';
 import type { Operation } from '../protocol/operations.js';
 import type { WriteBatch } from '../store/store.js';
 import { ShownWrites } from './shown-writes.js';
+import { isRefused, isRetained, permitsDeletion } from './write-state.js';
+import type { DeletionCause } from './write-state.js';
 
 const KEY_PREFIX = 'mutation/';
 
@@ -239,8 +241,17 @@ export class UploadQueue {
     this.batch.metadata.set(`${KEY_PREFIX}${sequenceNumber}`, serializeMutation(mutation));
   }
 
-  /** Removes the mutation, also a retained one. */
-  remove(mutation: Mutation): void {
+  /** Removes the mutation, also a retained one, if its state permits that for `cause`. Returns whether it does. */
+  remove(mutation: QueuedMutation, cause: DeletionCause): boolean {
+    const isPermitted = permitsDeletion(mutation, cause);
+    if (isPermitted) {
+      this.undoEnqueue(mutation);
+    }
+    return isPermitted;
+  }
+
+  /** Removes the mutation in any state, which is right only if the call that stored it has thrown. */
+  undoEnqueue(mutation: Mutation): void {
     const entry = this.findEntry(mutation.key);
     if (entry) {
       this.unindexMutation(mutation);
@@ -312,13 +323,6 @@ export function listAddedKeys(
     .map(([, json]) => parseMutation(json).key);
 }
 
-/** The server keeps a discarded write, but did not before writes had `after`. */
-export function isStoredOnServer({ result, after }: QueuedMutation): boolean {
-  return result?.status === 'rejected'
-    ? result.reason === 'discarded' && after !== undefined
-    : result !== undefined;
-}
-
 function addKey(index: KeyIndex, id: string, key: string): void {
   index.set(id, (index.get(id) ?? new Set<string>()).add(key));
 }
@@ -328,14 +332,6 @@ function removeKey(index: KeyIndex, id: string, key: string): void {
   if (keys?.delete(key) && keys.size === 0) {
     index.delete(id);
   }
-}
-
-export function isRefused({ result }: QueuedMutation): boolean {
-  return result !== undefined && result.status !== 'applied';
-}
-
-export function isRetained(mutation: QueuedMutation): boolean {
-  return mutation.retainedAtMillis !== undefined && mutation.result?.status === 'applied';
 }
 
 function serializeMutation({ holdOnConflict, ...mutation }: QueuedMutation): string {

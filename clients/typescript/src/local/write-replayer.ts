@@ -3,12 +3,11 @@ import { listRecords } from '../protocol/form.js';
 import type { DeviceRecord } from './device-record.js';
 import type { RecentSaves } from './recent-saves.js';
 import type { Replica } from './replica.js';
-import { isStoredOnServer } from './upload-queue.js';
 import type { QueuedMutation, UploadQueue } from './upload-queue.js';
 import { getKeyMillis } from '../protocol/keys.js';
 import { BaseLowering } from './base-lowering.js';
 import { hasSameOperations } from './write-matcher.js';
-import { getWriteState } from './write-state.js';
+import { applyWriteEvent, getWriteState, isRetained, isStoredOnServer } from './write-state.js';
 
 /**
  * Queues writes again that a server has lost in a restore from older disks. They keep their keys and
@@ -83,20 +82,18 @@ export class WriteReplayer {
     for (const mutation of this.queue.listForPatient(patient)) {
       const { key, result, operations } = mutation;
       const records = listRecords(operations);
-      const isRequeued = result && records.length > 0 && predicate(mutation);
+      const requeued = predicate(mutation)
+        ? applyWriteEvent(mutation, { type: 'replay' })
+        : mutation;
+      const isRequeued = requeued !== mutation;
       if (isRequeued) {
         // Without `after`, a write of an earlier release would overwrite its author's corrections.
         const earlierKeys = new Set(records.flatMap((record) => lastKeyByRecord.get(record) ?? []));
         this.putMutation({
-          ...mutation,
-          result: undefined,
+          ...requeued,
           after:
             mutation.after ??
             Array.from(earlierKeys, (key) => ({ key, fields: [], deletions: [] })),
-          needsReview: result.status !== 'applied',
-          ownsVersion: false,
-          isBaseFinal: true,
-          wasReplayed: mutation.wasReplayed === true || result.status === 'applied',
         });
         this.hasRequeued = true;
       }
@@ -118,14 +115,13 @@ export class WriteReplayer {
         const { key, needsReview, retainedAtMillis } = mutation;
         const { after, baseVersion } = lowering.lowerBase(mutation);
         this.putMutation({
-          ...mutation,
+          ...(isRetained(mutation) ? applyWriteEvent(mutation, { type: 'replay' }) : mutation),
           baseVersion,
           after: after?.map((entry) => ({ ...entry, version: undefined })),
           isBaseFinal: true,
           needsReview:
             getWriteState(mutation) === 'queued' &&
             (needsReview === true || getKeyMillis(key) <= sentKeyMillis),
-          ...(retainedAtMillis !== undefined && { result: undefined, ownsVersion: false }),
         });
         this.hasRequeued ||= retainedAtMillis !== undefined;
       }

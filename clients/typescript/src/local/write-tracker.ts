@@ -1,21 +1,16 @@
 import type { ClientEvents } from '../listeners.js';
 import type { StateEvent } from '../protocol/events.js';
 import type { Mutation, MutationResult, WriteStatus } from '../protocol/mutation.js';
-import type { Operation } from '../protocol/operations.js';
 import type { WriteBatch } from '../store/store.js';
 import type { RecentSaves } from './recent-saves.js';
 import type { Replica, TeamReplica } from './replica.js';
 import type { RetentionClock } from './retention-clock.js';
-import {
-  createsUndeliveredPatient,
-  isRefused,
-  isRetained,
-  isStoredOnServer,
-} from './upload-queue.js';
+import { createsUndeliveredPatient } from './upload-queue.js';
 import type { QueuedMutation, UploadQueue } from './upload-queue.js';
 import type { WriteReplayer } from './write-replayer.js';
 import { decodeState, isReflectedIn } from './write-matcher.js';
-import type { WithdrawalOutcome } from './write-state.js';
+import { applyWriteEvent, isHeldOrDiscarded, isRetained, isStoredOnServer } from './write-state.js';
+import type { DeletionCause, WithdrawalOutcome, WriteEvent } from './write-state.js';
 
 /** A mutation as it was at the request, and the server's answer for it. */
 export interface Answer<Result> {
@@ -24,11 +19,9 @@ export interface Answer<Result> {
 }
 
 const MAX_RETAINED_COUNT = 10_000;
-const PURGED_RESULT: MutationResult = { status: 'rejected', reason: 'purged' };
-export const WITHDRAWAL_REFUSED = 'withdrawal_refused';
 
 /**
- * The life cycle of this device's mutations.
+ * Derives the events of `applyWriteEvent` from pages and answers, and stores their results.
  *
  * - A replacing one is queued or rejected by the answer to its withdrawal.
  * - A queued one stays until a result or a purge of all its records.
@@ -94,7 +87,9 @@ export class WriteTracker {
       !this.replica.findNewestCopy(mutation.patient, teams) &&
       // Release 0.1.0 kept and showed the text of a lost patient's write. A sync erases it.
       !!(mutation.after ?? this.replica.findNewestCopy(mutation.patient));
-    return mutations.map((mutation) => (isHidden(mutation) ? eraseOperations(mutation) : mutation));
+    return mutations.map((mutation) =>
+      isHidden(mutation) ? applyWriteEvent(mutation, { type: 'patientLoss' }) : mutation,
+    );
   }
 
   /** Returns whether the store has the text of a write whose purge no pull would report. */
@@ -166,16 +161,11 @@ export class WriteTracker {
       const ownsVersion = (result.version ?? 0) > (this.versionsAtPush.get(key) ?? Infinity);
       this.versionsAtPush.delete(key);
       // A note before an admission is pushed to that admission's team, which will deliver it.
-      const answered = {
-        ...mutation,
-        team,
-        ownsVersion,
-        needsReview: false,
-        retainedAtMillis: undefined,
-        // Unless it is a duplicate, the server had lost it, and can lose it in a further restore.
-        wasReplayed: mutation.wasReplayed === true && result.duplicate === true,
-      };
-      this.reconcileMutation(this.resolveMutation(answered, result), false, result);
+      const answered = this.applyEvent(
+        { ...mutation, team },
+        { type: 'push', result, ownsVersion },
+      );
+      this.reconcileMutation(answered, false, result);
       return true;
     });
     // The repeat of a push can be answered after its patient's removal and status call.
@@ -202,11 +192,8 @@ export class WriteTracker {
     if (outcome === 'not_found' && replaced?.patient === mutation.patient && replaced.needsReview) {
       return false;
     }
-    if (outcome === 'decided' || outcome === 'not_found') {
-      this.resolveMutation(mutation, { status: 'rejected', reason: WITHDRAWAL_REFUSED });
-    } else {
-      this.putMutation({ ...mutation, replacedKey: undefined });
-    }
+    const isRefused = outcome === 'decided' || outcome === 'not_found';
+    this.applyEvent(mutation, { type: 'withdrawal', isRefused });
     if (outcome === 'withdrawn') {
       this.dismissMutation(mutation.replacedKey);
     }
@@ -231,20 +218,17 @@ export class WriteTracker {
       ) {
         this.queue.put((mutation = { ...mutation, uncheckedStateCount: undefined }));
       }
-      // A restore can undo a discard.
-      if (mutation?.result && isHeldOrDiscarded(requested) && isHeldOrDiscarded(mutation)) {
-        if (result.status === 'applied') {
-          // It appears with its page, because its version can be above those of later writes.
-          // Release 0.2.0 could apply a part of a write, which must not be replayed.
-          const applied = this.excludePurgedData(this.resolveMutation(mutation, result), result);
-          this.retainMutation(applied.after ? applied : replaceOperations(applied, []));
-          released.push(answer);
-          continue;
-        }
+      if (mutation && isHeldOrDiscarded(requested) && isHeldOrDiscarded(mutation)) {
         if (result.status === 'unknown') {
           lost.push(answer);
-        } else if (result.status !== 'retry' && result.reason !== mutation.result.reason) {
-          mutation = this.resolveMutation(mutation, result);
+        } else {
+          mutation = this.applyEvent(mutation, { type: 'status', result });
+        }
+        if (result.status === 'applied') {
+          // It appears with its page, because its version can be above those of later writes.
+          this.retainMutation(this.excludePurgedData(mutation, result));
+          released.push(answer);
+          continue;
         }
       }
       if (mutation && isAppliedWriteLost(answer) && !requested.wasReplayed) {
@@ -282,7 +266,9 @@ export class WriteTracker {
   expireMutationsOfRevokedDevice(): void {
     this.listUnconfirmed()
       .filter(isRetained)
-      .forEach((mutation) => this.queue.put({ ...mutation, retainedAtMillis: 0 }));
+      .forEach((mutation) =>
+        this.queue.put(applyWriteEvent(mutation, { type: 'retention', startMillis: 0 })),
+      );
   }
 
   /**
@@ -302,12 +288,9 @@ export class WriteTracker {
   /** Removes a held or rejected mutation, and returns whether there was one with `key`. */
   dismissMutation(key: string): boolean {
     const mutation = this.queue.get(key);
-    if (!mutation || !isRefused(mutation)) {
-      return false;
-    }
-    this.removeMutation(mutation);
-    this.batch.erasesData = true;
-    return true;
+    const isDismissed = mutation !== undefined && this.removeMutation(mutation, 'dismissal');
+    this.batch.erasesData ||= isDismissed;
+    return isDismissed;
   }
 
   /** Returns the applied mutations that the pulls of `team` are to deliver. */
@@ -335,7 +318,7 @@ export class WriteTracker {
       if (!this.replica.findNewestCopy(mutation.patient)) {
         this.retainMutation(mutation);
       } else if (mutation.wasReplayed || mutation.operations.length === 0) {
-        this.removeMutation(mutation);
+        this.removeMutation(mutation, 'expiry');
       } else {
         lostPatients.add(mutation.patient);
       }
@@ -366,7 +349,7 @@ export class WriteTracker {
       this.queue.reopenRetained(new Set([patient]));
       mutations.forEach((mutation) =>
         this.putMutation(
-          isMissing(mutation) ? { ...mutation, retainedAtMillis: undefined } : mutation,
+          isMissing(mutation) ? applyWriteEvent(mutation, { type: 'reopening' }) : mutation,
         ),
       );
     }
@@ -423,11 +406,12 @@ export class WriteTracker {
     for (const mutation of this.queue.iterateRetained()) {
       const isExcess = excessCount-- > 0;
       if (!isExcess && this.retentionClock.isInFuture(mutation.retainedAtMillis ?? 0)) {
-        this.queue.put({ ...mutation, retainedAtMillis: this.retentionClock.getStartMillis() });
+        const startMillis = this.retentionClock.getStartMillis();
+        this.queue.put(applyWriteEvent(mutation, { type: 'retention', startMillis }));
       } else if (!isExcess && !this.isExpired(mutation)) {
         return;
       } else if (this.replica.teams.get(team)?.copy.has(mutation.patient)) {
-        this.queue.remove(mutation);
+        this.queue.remove(mutation, 'expiry');
       }
     }
   }
@@ -455,10 +439,9 @@ export class WriteTracker {
   /** Removes a retained `mutation`, and erases the operations of any other. */
   private eraseText(mutation: QueuedMutation): void {
     if (isRetained(mutation)) {
-      this.removeMutation(mutation);
+      this.removeMutation(mutation, 'expiry');
     } else {
-      this.putMutation(eraseOperations(mutation));
-      this.batch.erasesData = true;
+      this.applyEvent(mutation, { type: 'patientLoss' });
     }
   }
 
@@ -513,7 +496,7 @@ export class WriteTracker {
 
   private reconcileRetainedMutation(mutation: QueuedMutation, answer?: WriteStatus): void {
     if (this.excludePurgedData(mutation, answer).operations.length === 0) {
-      this.removeMutation(mutation);
+      this.removeMutation(mutation, 'expiry');
     }
   }
 
@@ -536,32 +519,25 @@ export class WriteTracker {
     answer: WriteStatus | undefined,
   ): QueuedMutation {
     const answeredRecords = new Set(answer?.purgedRecords);
-    const isPurged = ({ record }: Operation): boolean =>
+    const isPurged = (record: string): boolean =>
       answer?.reason === 'purged' ||
       answer?.reason === 'write_purged' ||
       answeredRecords.has(record) ||
       this.replica.isRecordPurged(mutation.patient, record);
-    const records = mutation.operations.filter(isPurged).map(({ record }) => record);
-    if (records.length === 0) {
-      return mutation;
-    }
-    const operations = mutation.operations.filter((operation) => !isPurged(operation));
-    const purgedRecords = [...new Set([...(mutation.purgedRecords ?? []), ...records])];
-    const erased = this.putMutation({
-      ...replaceOperations(mutation, operations),
-      purgedRecords,
-      isPurgedDataErased: true,
-    });
-    this.batch.erasesData = true;
-    const isFinal = erased.result?.status === 'applied' || erased.result?.reason === 'purged';
-    return !isFinal && operations.length === 0
-      ? this.resolveMutation(erased, PURGED_RESULT)
-      : erased;
+    return this.applyEvent(mutation, { type: 'purge', isPurged });
   }
 
-  private resolveMutation(mutation: QueuedMutation, result: MutationResult): QueuedMutation {
-    this.resolvedMutations.set(mutation.key, mutation);
-    return this.putMutation({ ...mutation, result, replacedKey: undefined });
+  /** Stores and returns `mutation` after `event`. Reports a new result, and has removed text erased. */
+  private applyEvent(mutation: QueuedMutation, event: WriteEvent): QueuedMutation {
+    const next = applyWriteEvent(mutation, event);
+    if (next === mutation) {
+      return mutation;
+    }
+    if (next.result !== mutation.result) {
+      this.resolvedMutations.set(next.key, next);
+    }
+    this.batch.erasesData ||= next.operations.length < mutation.operations.length;
+    return this.putMutation(next);
   }
 
   private putMutation(mutation: QueuedMutation): QueuedMutation {
@@ -576,22 +552,25 @@ export class WriteTracker {
   /** Retains the applied `mutation`, or removes it if it could not be replayed. */
   private retainMutation(mutation: QueuedMutation): void {
     if (mutation.operations.length > 0) {
-      this.putMutation({
-        ...mutation,
-        retainedAtMillis: this.retentionClock.getStartMillis(),
-        isCreationObsolete: mutation.createPatient,
+      this.applyEvent(mutation, {
+        type: 'retention',
+        startMillis: this.retentionClock.getStartMillis(),
       });
       this.needsStatusCheck ||= this.replica.isPatientLost(mutation.patient);
     } else {
-      this.removeMutation(mutation);
+      this.removeMutation(mutation, 'expiry');
     }
   }
 
-  private removeMutation(mutation: Mutation): void {
-    this.queue.remove(mutation);
+  /** Returns whether the state of `mutation` permits its removal for `cause`. */
+  private removeMutation(mutation: QueuedMutation, cause: DeletionCause): boolean {
+    if (!this.queue.remove(mutation, cause)) {
+      return false;
+    }
     this.changedPatients.add(mutation.patient);
     // Without a copy, no later removal would erase the remnants of the row.
     this.batch.erasesData ||= !this.replica.findNewestCopy(mutation.patient);
+    return true;
   }
 }
 
@@ -616,28 +595,6 @@ export function confirmsLoss(
   );
 }
 
-export function isHeldOrDiscarded({ result }: QueuedMutation): boolean {
-  return result?.status === 'held' || result?.reason === 'discarded';
-}
-
-function eraseOperations(mutation: QueuedMutation): QueuedMutation {
-  return { ...replaceOperations(mutation, []), isTextErased: true };
-}
-
 function collectPatients(answers: readonly Answer<unknown>[]): Set<string> {
   return new Set(answers.map(({ mutation }) => mutation.patient));
-}
-
-/** Returns `mutation` with some of its operations. Its `after` no longer names the others' fields. */
-function replaceOperations(
-  mutation: QueuedMutation,
-  operations: readonly Operation[],
-): QueuedMutation {
-  const records = new Set(operations.map(({ record }) => record));
-  const after = mutation.after?.map((entry) => ({
-    ...entry,
-    fields: entry.fields.filter(([record]) => records.has(record)),
-    deletions: entry.deletions.filter((record) => records.has(record)),
-  }));
-  return { ...mutation, operations, after };
 }

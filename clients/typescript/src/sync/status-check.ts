@@ -4,7 +4,8 @@ import type { QueuedMutation } from '../local/upload-queue.js';
 import { listRecords } from '../protocol/form.js';
 import type { Attempt, AttemptOutcome } from './attempt.js';
 import { selectBatch, SizeLimit } from './size-limit.js';
-import { confirmsLoss, isHeldOrDiscarded } from '../local/write-tracker.js';
+import { isHeldOrDiscarded } from '../local/write-state.js';
+import { confirmsLoss } from '../local/write-tracker.js';
 
 /** A request thus stays below the server's limit of 5,000 entries. */
 const MIN_ENTRY_BYTES = 60;

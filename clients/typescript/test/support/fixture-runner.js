@@ -295,7 +295,7 @@ class FixtureRunner {
       yield [
         mutations.map((mutation) => ({
           name: this.namesByKey.get(mutation.key),
-          status: getWriteState(mutation),
+          status: mutation.result?.status ?? getWriteState(mutation),
           ...(mutation.result && { reason: mutation.result.reason }),
           records: mutation.operations.map(({ record }) => record),
         })),

@@ -3,6 +3,7 @@ package io.epochsync.client;
 import io.epochsync.client.replica.RecordSet;
 import io.epochsync.client.store.LocalWrite;
 import io.epochsync.client.store.PatientCopy;
+import io.epochsync.client.store.WriteEvent;
 import io.epochsync.protocol.Mutation;
 import io.epochsync.protocol.MutationResult;
 import java.time.Instant;
@@ -189,17 +190,18 @@ final class PatientReader {
     if (context.store.isPatientPurged(patient)
         || context.unsavedRemovals.isPatientPurged(patient)
         || context.unsavedRemovals.isWritePurged(write, UnsavedRemovals.ALL_RECORDS)) {
-      return write.purgeAllOperations();
+      return write.applyEvent(new WriteEvent.WritePurge());
     }
     Set<String> purgedRecords = context.store.getPurgedRecords(patient);
     if (purgedRecords.isEmpty() && context.unsavedRemovals.isEmpty()) {
       return write;
     }
-    return write.excludePurgedRecords(
-        record ->
-            purgedRecords.contains(record)
-                || context.unsavedRemovals.isRecordPurged(patient, record)
-                || context.unsavedRemovals.isWritePurged(write, record));
+    return write.applyEvent(
+        new WriteEvent.RecordPurge(
+            record ->
+                purgedRecords.contains(record)
+                    || context.unsavedRemovals.isRecordPurged(patient, record)
+                    || context.unsavedRemovals.isWritePurged(write, record)));
   }
 
   /** Returns whether the patient of {@code write} has no copy, and no resync can bring it back. */
@@ -233,7 +235,7 @@ final class PatientReader {
         write.isHeldOrDiscarded()
             && (write.mutation().after() != null || !context.store.getCopies(patient).isEmpty())
             && findNewestCopy(patient) == null;
-    return excludePurgedData(isHidden ? write.withoutOperations() : write);
+    return excludePurgedData(isHidden ? write.applyEvent(new WriteEvent.PatientLoss()) : write);
   }
 
   /** Returns whether the view would lack a change that a removed or hidden copy has shown. */

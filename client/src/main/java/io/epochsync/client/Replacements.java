@@ -2,9 +2,9 @@ package io.epochsync.client;
 
 import io.epochsync.client.store.LocalWrite;
 import io.epochsync.client.store.StorageException;
+import io.epochsync.client.store.WriteEvent;
 import io.epochsync.client.store.WriteState;
 import io.epochsync.client.wire.Problem;
-import io.epochsync.protocol.MutationResult;
 import io.epochsync.protocol.MutationResult.Reason;
 import java.util.Collections;
 import java.util.HashSet;
@@ -81,11 +81,9 @@ final class Replacements {
     context.store.runUpdate(
         () -> {
           writeQueue.replaceWrite(
-              write,
-              write.withResult(
-                  isRefused ? MutationResult.refused(Reason.WITHDRAWAL_REFUSED) : null));
+              write, write.applyEvent(new WriteEvent.WithdrawalAnswer(isRefused)));
           if (outcome == WithdrawalOutcome.WITHDRAWN && replaced != null) {
-            writeQueue.deleteRefusedWrite(replaced);
+            writeQueue.dismissWrite(replaced);
           }
         });
     context.notifyPatientsChanged(Collections.singleton(write.mutation().patient()));

@@ -2,6 +2,8 @@ package io.epochsync.client;
 
 import io.epochsync.client.store.LocalWrite;
 import io.epochsync.client.store.PatientCopy;
+import io.epochsync.client.store.WriteEvent;
+import io.epochsync.client.store.WriteStateMachine.DeletionCause;
 import io.epochsync.client.store.WriteTable;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,10 +21,10 @@ record RetainedWrites(SyncContext context, PatientReader patientReader) {
   void retainWrite(LocalWrite write) {
     WriteTable writes = context.store.getWrites();
     if (write.mutation().operations().isEmpty()) {
-      writes.deleteWrite(write);
+      writes.deleteWrite(write, DeletionCause.EXPIRY);
       writes.requestErasure();
     } else {
-      writes.putWrite(markRetained(write.markCreationObsolete()));
+      writes.putWrite(markRetained(write));
     }
   }
 
@@ -71,7 +73,7 @@ record RetainedWrites(SyncContext context, PatientReader patientReader) {
         expired.add(write);
       }
     }
-    expired.forEach(writes::deleteWrite);
+    expired.forEach(write -> writes.deleteWrite(write, DeletionCause.EXPIRY));
     restarted.forEach(writes::putWrite);
   }
 
@@ -92,7 +94,7 @@ record RetainedWrites(SyncContext context, PatientReader patientReader) {
       if (write.replay().ownsVersion()
           && !copies.isEmpty()
           && copies.stream().allMatch(copy -> copy.getVersion() < version)) {
-        reopened.add(write.withReplay(write.replay().markAnswered(true)));
+        reopened.add(write.applyEvent(new WriteEvent.Reopening()));
       }
     }
     reopened.forEach(writes::putWrite);
@@ -100,6 +102,6 @@ record RetainedWrites(SyncContext context, PatientReader patientReader) {
   }
 
   private LocalWrite startRetention(LocalWrite write) {
-    return write.withReplay(write.replay().markRetained(context.retentionClock.getStartMillis()));
+    return write.applyEvent(new WriteEvent.Retention(context.retentionClock.getStartMillis()));
   }
 }

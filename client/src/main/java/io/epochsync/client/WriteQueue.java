@@ -5,6 +5,9 @@ import io.epochsync.client.store.LocalWrite;
 import io.epochsync.client.store.PatientCopy;
 import io.epochsync.client.store.PurgeCheck;
 import io.epochsync.client.store.ReplayState;
+import io.epochsync.client.store.WriteEvent;
+import io.epochsync.client.store.WriteStateMachine;
+import io.epochsync.client.store.WriteStateMachine.DeletionCause;
 import io.epochsync.client.store.WriteTable;
 import io.epochsync.client.wire.WriteStatus;
 import io.epochsync.protocol.Event;
@@ -26,7 +29,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The state transitions of local writes.
+ * Derives the events of the {@link WriteStateMachine} from pages and answers, and stores their
+ * results.
  *
  * <ul>
  *   <li>A queued write stays queued until the server answers it or all its records are purged.
@@ -167,9 +171,7 @@ final class WriteQueue {
                   replaceWrite(
                       write,
                       excludeReportedPurges(
-                          write
-                              .withResult(result)
-                              .withReplay(write.replay().markAnswered(ownsVersion)),
+                          write.applyEvent(new WriteEvent.PushAnswer(result, ownsVersion)),
                           result,
                           result.purgedRecords()));
                   patients.add(write.mutation().patient());
@@ -322,7 +324,7 @@ final class WriteQueue {
     listUnconfirmedWrites().stream()
         .filter(LocalWrite::isRetained)
         .forEach(
-            write -> store.getWrites().putWrite(write.withReplay(write.replay().markRetained(0))));
+            write -> store.getWrites().putWrite(write.applyEvent(new WriteEvent.Retention(0))));
   }
 
   /**
@@ -482,17 +484,17 @@ final class WriteQueue {
   /** Deletes a held or rejected write, and returns whether there was one with {@code key}. */
   boolean dismissWrite(String key) {
     for (LocalWrite write : store.getWrites().listWrites()) {
-      if (write.mutation().key().equals(key) && write.isRefused()) {
-        store.runUpdate(() -> deleteRefusedWrite(write));
+      if (write.mutation().key().equals(key)
+          && WriteStateMachine.permitsDeletion(write, DeletionCause.DISMISSAL)) {
+        store.runUpdate(() -> dismissWrite(write));
         return true;
       }
     }
     return false;
   }
 
-  void deleteRefusedWrite(LocalWrite write) {
-    if (write.isRefused()) {
-      store.getWrites().deleteWrite(write);
+  void dismissWrite(LocalWrite write) {
+    if (store.getWrites().deleteWrite(write, DeletionCause.DISMISSAL)) {
       store.getWrites().requestErasure();
     }
   }
@@ -542,7 +544,7 @@ final class WriteQueue {
   }
 
   private void eraseOperations(LocalWrite write) {
-    replaceWrite(write, write.withoutOperations());
+    replaceWrite(write, write.applyEvent(new WriteEvent.PatientLoss()));
   }
 
   private boolean isAdmissionToStoredTeam(LocalWrite write) {
@@ -576,19 +578,9 @@ final class WriteQueue {
     MutationResult result = status.result();
     LocalWrite updated = write;
     // The status of a write that was queued at the time of the call is older than its push result.
-    // A restore can undo a discard.
     if (requested.isHeldOrDiscarded() && write.isHeldOrDiscarded() && result != null) {
-      if (result.status() == Status.APPLIED) {
-        // Only a page shows it, because its version can be above those of later writes. Release
-        // 0.2.0 could apply a part of one.
-        updated = write.withResult(result);
-        updated =
-            write.mutation().after() == null
-                ? updated.withoutOperations()
-                : retainedWrites.markRetained(updated);
-      } else if (result.status() != Status.RETRY && !hasOutcome(write, result)) {
-        updated = write.withResult(result);
-      }
+      // Only a page shows a released write, because its version can be above those of later writes.
+      updated = retainedWrites.markRetained(write.applyEvent(new WriteEvent.StatusAnswer(result)));
     }
     if (!status.needsRetry()
         && write.purgeCheck().stateCount() == requested.purgeCheck().stateCount()) {
@@ -598,7 +590,7 @@ final class WriteQueue {
     if (confirmsLoss
         && !hasCopy(write)
         && (updated.hasStatus(Status.APPLIED) || updated.isHeldOrDiscarded())) {
-      updated = updated.withoutOperations();
+      updated = updated.applyEvent(new WriteEvent.PatientLoss());
       isPullRequested |= !write.mutation().operations().isEmpty();
     }
     if (write.isRetained()) {
@@ -614,7 +606,10 @@ final class WriteQueue {
    */
   boolean replaceWrite(LocalWrite stored, LocalWrite updated) {
     LocalWrite unpurged = patientReader.excludePurgedData(updated);
-    LocalWrite write = mustEraseOperations(unpurged) ? unpurged.withoutOperations() : unpurged;
+    LocalWrite write =
+        mustEraseOperations(unpurged)
+            ? unpurged.applyEvent(new WriteEvent.PatientLoss())
+            : unpurged;
     tracker.recordResult(write);
     boolean isApplied = write.hasStatus(Status.APPLIED);
     if (isApplied
@@ -635,7 +630,7 @@ final class WriteQueue {
       store.getWrites().requestErasure();
     }
     MutationResult result = write.result();
-    if (result != null && !hasOutcome(stored, result)) {
+    if (result != null && !stored.hasOutcome(result)) {
       LocalWrite reported = patientReader.excludeHiddenData(write);
       store.runAfterCommit(
           () -> context.notifyListeners(listener -> listener.onWriteResolved(reported)));
@@ -679,13 +674,6 @@ final class WriteQueue {
     return result != null && copy != null && copy.getVersion() >= result.version();
   }
 
-  private static boolean hasOutcome(LocalWrite write, MutationResult result) {
-    MutationResult stored = write.result();
-    return stored != null
-        && stored.status() == result.status()
-        && stored.reason() == result.reason();
-  }
-
   /** The reason {@code PURGED} without any record stands for the whole patient. */
   private static boolean isWholeWritePurged(
       @Nullable MutationResult result, List<String> purgedRecords) {
@@ -695,8 +683,9 @@ final class WriteQueue {
 
   private static LocalWrite excludeReportedPurges(
       LocalWrite write, @Nullable MutationResult result, List<String> purgedRecords) {
-    return isWholeWritePurged(result, purgedRecords)
-        ? write.purgeAllOperations()
-        : write.excludePurgedRecords(purgedRecords::contains);
+    return write.applyEvent(
+        isWholeWritePurged(result, purgedRecords)
+            ? new WriteEvent.WritePurge()
+            : new WriteEvent.RecordPurge(purgedRecords::contains));
   }
 }

@@ -2,6 +2,7 @@ package io.epochsync.client;
 
 import io.epochsync.client.store.Identity;
 import io.epochsync.client.store.LocalWrite;
+import io.epochsync.client.store.WriteEvent;
 import io.epochsync.client.store.WriteState;
 import io.epochsync.client.store.WriteTable;
 import io.epochsync.protocol.Dependency;
@@ -142,8 +143,7 @@ final class WriteReplayer {
   }
 
   private void requeueWrite(LocalWrite write) {
-    LocalWrite queued =
-        write.withResult(null).withReplay(write.replay().markReplayed(write.isHeldOrDiscarded()));
+    LocalWrite queued = write.applyEvent(new WriteEvent.Replay());
     context.store.getWrites().putWrite(queued);
     context.store.runAfterCommit(
         () -> {

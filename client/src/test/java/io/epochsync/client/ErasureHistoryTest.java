@@ -240,7 +240,7 @@ final class ErasureHistoryTest {
     WriteTable writes = client.context.store.getWrites();
     assertThat(writes.listUncheckedWrites()).hasSize(1);
 
-    client.context.store.runUpdate(() -> writes.listUncheckedWrites().forEach(writes::deleteWrite));
+    client.deleteAsApplied(writes.listUncheckedWrites());
 
     assertThat(client.processor.tryEraseRemovedData()).isTrue();
     assertThat(findText(List.of("visit"))).isEmpty();

@@ -3,6 +3,9 @@ package io.epochsync.client;
 import io.epochsync.client.replica.PageOutcome;
 import io.epochsync.client.store.LocalWrite;
 import io.epochsync.client.store.Storage;
+import io.epochsync.client.store.WriteEvent;
+import io.epochsync.client.store.WriteStateMachine.DeletionCause;
+import io.epochsync.protocol.MutationResult;
 import io.epochsync.protocol.Page;
 import java.util.List;
 import java.util.Random;
@@ -40,5 +43,19 @@ final class OfflineClient implements AutoCloseable {
   public void close() {
     context.isClosed = true;
     context.storage.close();
+  }
+
+  /** Deletes the rows of the queued or applied {@code writes}, and requests no erasure. */
+  void deleteAsApplied(List<LocalWrite> writes) {
+    WriteEvent answer =
+        new WriteEvent.PushAnswer(MutationResult.applied(1, false, List.of()), true);
+    context.store.runUpdate(
+        () ->
+            writes.forEach(
+                write ->
+                    context
+                        .store
+                        .getWrites()
+                        .deleteWrite(write.applyEvent(answer), DeletionCause.EXPIRY)));
   }
 }

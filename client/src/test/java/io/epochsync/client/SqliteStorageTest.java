@@ -12,7 +12,6 @@ import io.epochsync.client.sqlite.TestDatabases;
 import io.epochsync.client.store.Identity;
 import io.epochsync.client.store.Storage;
 import io.epochsync.client.store.StorageException;
-import io.epochsync.client.store.WriteTable;
 import io.epochsync.client.wire.WriteStatus;
 import io.epochsync.protocol.Event;
 import io.epochsync.protocol.Field;
@@ -272,8 +271,7 @@ final class SqliteStorageTest {
 
   /** Deletes the rows of the patient's writes, as a successful upload does. */
   private void deleteWrites(String patient) {
-    WriteTable writes = client.context.store.getWrites();
-    client.context.store.runUpdate(() -> writes.listWrites(patient).forEach(writes::deleteWrite));
+    client.deleteAsApplied(client.context.store.getWrites().listWrites(patient));
   }
 
   private void assertErased(String marker, Event removal) throws IOException {

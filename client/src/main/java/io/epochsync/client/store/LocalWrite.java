@@ -48,7 +48,15 @@ public record LocalWrite(
     if (result.status() == Status.APPLIED) {
       return replay.retainedAtMillis() == 0 ? WriteState.APPLIED : WriteState.RETAINED;
     }
-    return result.status() == Status.HELD ? WriteState.HELD : WriteState.REJECTED;
+    if (result.status() == Status.HELD) {
+      return WriteState.HELD;
+    }
+    return result.reason() == Reason.DISCARDED ? WriteState.DISCARDED : WriteState.REJECTED;
+  }
+
+  /** Returns this write after {@code event}, without storing it. */
+  public LocalWrite applyEvent(WriteEvent event) {
+    return WriteStateMachine.applyEvent(this, event);
   }
 
   /** Returns whether this write is applied, and is kept only for a replay after a restore. */
@@ -105,8 +113,8 @@ public record LocalWrite(
     return result != null && result.status() == status;
   }
 
-  public boolean isRefused() {
-    return getState() == WriteState.HELD || getState() == WriteState.REJECTED;
+  public boolean hasOutcome(MutationResult other) {
+    return result != null && result.status() == other.status() && result.reason() == other.reason();
   }
 
   public boolean isHeldOrDiscarded() {
@@ -142,7 +150,7 @@ public record LocalWrite(
   }
 
   /** Returns this write with {@code newResult}, or in the state {@code QUEUED} if that is null. */
-  public LocalWrite withResult(@Nullable MutationResult newResult) {
+  LocalWrite withResult(@Nullable MutationResult newResult) {
     return new LocalWrite(
         sequence, mutation, newResult, purgedRecords, isCreationObsolete, replay, purgeCheck, null);
   }
@@ -188,16 +196,13 @@ public record LocalWrite(
     return withMutation(mutation.withDependencyVersions(versionGetter));
   }
 
-  public LocalWrite withoutOperations() {
+  LocalWrite withoutOperations() {
     LocalWrite write = withMutation(mutation.withOperations(Operations.EMPTY));
     return mutation.after() == null ? write : write.withAfter(Collections.emptyList());
   }
 
-  /**
-   * Returns this write without the operations on records that {@code isPurged} accepts. If that
-   * leaves none, the write is rejected as purged, unless it was applied.
-   */
-  public LocalWrite excludePurgedRecords(Predicate<String> isPurged) {
+  /** Returns this write without the operations on records that {@code isPurged} accepts. */
+  LocalWrite excludeRecords(Predicate<String> isPurged) {
     Set<String> excluded = listRecords();
     excluded.removeIf(isPurged.negate());
     if (excluded.isEmpty()) {
@@ -216,16 +221,7 @@ public record LocalWrite(
             replay,
             purgeCheck,
             replacedKey);
-    return remainder.isEmpty()
-        ? write.purgeAllOperations()
-        : write.mapDependencies(entry -> excludeRecords(entry, excluded));
-  }
-
-  /** Returns this write without operations, and rejected as purged unless it was applied. */
-  public LocalWrite purgeAllOperations() {
-    return hasStatus(Status.APPLIED) || hasReason(Reason.PURGED)
-        ? withoutOperations()
-        : withoutOperations().withResult(MutationResult.refused(Reason.PURGED));
+    return write.mapDependencies(entry -> excludeRecords(entry, excluded));
   }
 
   /**

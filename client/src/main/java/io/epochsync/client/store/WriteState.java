@@ -1,6 +1,6 @@
 package io.epochsync.client.store;
 
-/** The state of a {@link LocalWrite}. */
+/** The state of a {@link LocalWrite}, which only the {@link WriteStateMachine} changes. */
 public enum WriteState {
   /**
    * It replaces a held write whose withdrawal is unanswered. Neither it nor a later write to its
@@ -20,6 +20,9 @@ public enum WriteState {
   /** The server keeps it for a review. */
   HELD,
 
-  /** It will not be applied. */
+  /** A reviewer or its author has discarded it. Its result has the status {@code REJECTED}. */
+  DISCARDED,
+
+  /** It will not be applied, and the server does not have it. */
   REJECTED
 }

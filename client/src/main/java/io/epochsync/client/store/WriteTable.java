@@ -116,7 +116,13 @@ public final class WriteTable {
     addToIndexes(write);
   }
 
-  public void deleteWrite(LocalWrite write) {
+  /**
+   * Deletes {@code write} if its state permits that for {@code cause}, and returns whether it does.
+   */
+  public boolean deleteWrite(LocalWrite write, WriteStateMachine.DeletionCause cause) {
+    if (!WriteStateMachine.permitsDeletion(write, cause)) {
+      return false;
+    }
     storage.deleteWrite(write.sequence());
     if (uncheckedBySequence.remove(write.sequence()) != null) {
       // Its text may be purged, which no page will report.
@@ -124,6 +130,7 @@ public final class WriteTable {
     }
     removeFromQueue(write);
     removeFromRetained(write);
+    return true;
   }
 
   private void removeFromRetained(LocalWrite write) {
