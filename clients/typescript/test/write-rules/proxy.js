@@ -97,7 +97,7 @@ export class Proxy {
       headers,
       body: content,
     } = await this.#fetchFromNode(request, body, controller.signal);
-    response.writeHead(status, this.#selectHeaders(headers));
+    response.writeHead(status, this.#selectHeaders('pull', headers));
     await pipeline(content, response);
   }
 
@@ -111,12 +111,14 @@ export class Proxy {
     } else {
       // The client must not learn the nodes' own URLs.
       const text = call === 'teams' && String(content).replace(/http:[^"]+/g, this.url);
-      response.writeHead(status, this.#selectHeaders(headers)).end(text || content);
+      response.writeHead(status, this.#selectHeaders(call, headers)).end(text || content);
     }
   }
 
-  #selectHeaders(headers) {
-    this.hasShownRestore ||= (headers.get('epochsync-history') ?? '0') !== '0';
+  #selectHeaders(call, headers) {
+    // Without the header, only a pull shows that an applied write is lost.
+    this.hasShownRestore ||=
+      (headers.get('epochsync-history') ?? '0') !== '0' && (!this.#hidesHistory || call === 'pull');
     return Object.fromEntries(
       [...headers].filter(
         ([name]) =>
