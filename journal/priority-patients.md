@@ -1,0 +1,74 @@
+# Priority patients, freshness and progress
+
+## Problem
+
+At 1 Mbit/s and a round trip of 150 ms, 0.4.0 made today's 8 patients current after 94 s on a first sync, and after 22 s following 72 hours offline,
+for a team of 1,500. The server was idle: the link carried other patients. After an interruption, a chart at version 7 of 127 looked current.
+
+## Design
+
+One page sends the requested states at the head of the feed, and moves only the cursor's access epoch. [protocol.md](../docs/protocol.md#priority-pages) has the rules.
+The ordinary pages stay complete by themselves, which the simulation checks by leaving priority states out of its model of each reader.
+
+With it, the 8 patients take 1.4 to 2.1 s in both clients, with 1,500 and with 6,000 patients ([figures](../docs/priority-patients.md#performance)).
+About 0.65 s of that is the download of 80 kB, and most of the rest is round trips: one or two connections, the team list, the pull, and the confirmation of a late page.
+
+These choices were made from histories, and not measured against their alternatives:
+
+| Choice | Reason |
+| --- | --- |
+| A binary stream sends the removals as their own page, and then the priority page in the same response | Removals wait for no state, and cost no further round trip. |
+| A priority page has `hasMore: false` if nothing follows its cursor | A sync without changes stays at one request for each team. |
+| A failure starts a new round only after an ordinary page, or after 60 s without any page | Priority states advance no cursor. With a round for every reconnection, a link that fails every few seconds would download the same states for ever. |
+| Only an ID that is new in the list interrupts a download | An application that sets the list at each render, or syncs every second, would otherwise cancel every slow page. |
+| A late page counts only for the round that requested it | It can be confirmed in the next sync, but is current only as of its own request. |
+| An empty `priorityPatients` gets 400 | A client that repeats for the remaining IDs would silently start an ordinary download. |
+| The totals are a header | Both clients take any event other than a removal as the end of the removals. |
+
+A stream's `syncedAt` stays at its request, because a page can wait in a buffer for any time. So a tablet that has followed for hours shows an older time than it could.
+
+## Cost in a storm
+
+`shift-change.yaml` at scale 0.01 with 800 storm tablets and TLS, alternately without and with 8 priority patients. Three nodes and the generator shared 3 cores,
+and the machine's load was 50 to 125 on 32 cores. No run had a violation.
+
+| | Without | With 8 |
+| --- | --- | --- |
+| p99, s | 8.4, 7.1, 14.0 | 11.5, 20.4, 12.7 |
+| Server CPU, s | 29, 18, 43 | 36, 60, 29 |
+| The workers' share of the server CPU until the p99 | 8.6, 8.2, 9.3% | 14.0, 13.8, 11.8% |
+| Bytes for each tablet | 0.95 to 0.96 MB | 1.00 to 1.03 MB |
+
+The times vary twofold within each column, so they neither show nor exclude the target of at most 15% on the p99. The shares are steadier: building
+5,900 states adds 3 to 6% of the CPU, and each tablet makes one more request for each team. 97% of the current patients needed a state.
+If the target is missed, the next step is to send the stored image and the patient's later changes, instead of applying and compressing them.
+
+## The Java client with many teams
+
+A sync without changes took 21 to 30 s with 2,000 teams, because each response made the engine filter and sort all pullers, and each lookup of a patient visited all teams.
+`PullScheduler` now keeps the pullers in sorted sets and visits only those that have changed, and the store indexes copies by patient.
+`ManyTeamsTest` counts allocated bytes: with a visit of all pullers for each response, a team costs 7.4 times as much at 2,000 teams as at 250.
+The TypeScript client also visits all teams in each transaction, but stays within twice the CPU for each team at those sizes. Java's uploaders are still all visited after each response.
+
+## The TypeScript event loop
+
+A removal made the SQLite store rewrite its whole file inside the commit, which blocked the thread for 2.9 s with 6,000 patients, and would have delayed the priority page as long.
+The table has the longest stall while recorded responses are replayed: 470,000 changes, 360 removals and 360 admissions, into a file of 147 MB. Each row includes the earlier ones, has one or two runs, and met a different load.
+
+| Step | Stall, ms | Catch-up, s |
+| --- | --- | --- |
+| The rewrite runs in steps of 1 MiB between the store's calls | 1,166 | 6.5 |
+| Decoding, applying and folding yield, and a large transaction stays open across tasks | 115 | 6.3 |
+| The checkpoint has its own task, and a large erasure leaves the zeroing to the rewrite | 107, 155 | 5.7, 7.6 |
+| Those who yield take turns, so a rewrite step and a page share no iteration of the loop | 98, 104 | 11.9, 12.8 |
+| Decoding yields only between pages, and a commit folds about 2 MiB | 66, 85 | 5.2, 5.3 |
+| A batch ends at 40,000 events | 84, 91 | 7.4, 8.2 |
+
+- Yielding inside a page was wrong. It let the batch's 20 ms timer fire, so there were 37 commits instead of 7, each with a row for most patients.
+- The last step showed no gain in the replay, under twice the load. Against a real cluster it took the stall from 112 to 127 ms down to 75 to 96 ms, and the catch-up from 4.4 to 6.2 s up to 5.9 to 7.5 s.
+- A commit between two steps used to restart the rewrite, which would never have ended during a catch-up. Such a commit now zeroes the pages that it frees.
+- A pull during the rewrite confirms nothing, so a sync waits for its end and pulls once more. A following client confirms at its next heartbeat.
+- Yields use `MessageChannel`, because a hidden tab delays timers.
+
+What remains is one `fsync` or the decoding of one page, which cannot be split. With 1,500 patients, the first catch-up of a process stalled for 120 and 152 ms in two series, and the later ones for about 70 ms.
+Cold code is the likely cause, but was not profiled. IndexedDB was not measured.
