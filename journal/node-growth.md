@@ -19,6 +19,19 @@ Idle segments grow 1.16 times instead of 2.08 times. Of these changes, only that
 
 The 49 segments of 0.4.0 are no real gain. They are the small difference of two large counts, and an earlier run gave a growth of 1.24 times.
 
+### A wave on 12 nodes
+
+24 connections made 2,400 moves between 48 teams, on 12 nodes with 48 partitions. The two builds ran alternately, three times each, on a machine that other load saturated. The later build also has unrelated changes, so only the first row belongs to the markers alone.
+
+| | 0.4.0 | These changes |
+| --- | --- | --- |
+| CPU of the markers' thread for each move, ms | 6.5; 6.9; 7.3 | 2.4; 2.4; 2.8 |
+| All CPU for each move, ms | 35.5; 33.3; 38.4 | 26.7; 29.1; 29.4 |
+| Median, ms | 254; 173; 249 | 120; 139; 205 |
+| p99, ms | 530; 326; 486 | 317; 268; 636 |
+
+A node now renews at most 50 times a second, so a larger wave adds nothing to that thread.
+
 ## Simulation
 
 `NodeGrowthTest`, with 2 partitions for each node:
