@@ -48,8 +48,13 @@ The machine was busy and the generator's core was saturated, so only the counts 
 | None | | 181 to 214 | 104 to 121 |
 | A part of one round | 90 s | 96 to 151 | 11 to 48 |
 | **Four rounds, and both options; two nodes** | 105 s | 55 and 74 | 5 and 20 |
+| The same in a later build, with the compilers at niceness 5 | 112 s | 54 to 78 | 2 to 16 |
 
-The warm-up's time is that of three nodes on four shared cores.
+The warm-up's time is that of three nodes on four shared cores. In the last run, the compilers took 2.0 of the storm's 40 CPU-seconds until the p99. In the first, they took
+0.46 of 2.48 cores until the last catch-up. No shorter catch-up has been shown: the builds differ in other changes too.
+
+One node with a heap of 384 MiB and a full data disk completed its warm-up in 72 s on four cores, without a full collection. It used 146 CPU-seconds
+besides the generator's, up to 174 MB of heap after marking, 880 MB of resident memory and 58 MB of files.
 
 ## Directly after a restart
 
