@@ -18,6 +18,7 @@ Idle nodes with 4 partitions each, randomly placed, without TLS, on 12 cores tha
 Idle segments grow 1.16 times instead of 2.08 times. Of these changes, only that of the disk space removes an idle message. The rest grows because a node's 12 replicas have about 16 different neighbors among 24 nodes and 21 among 72 (calculated), each of which it probes.
 
 The 49 segments of 0.4.0 are no real gain. They are the small difference of two large counts, and an earlier run gave a growth of 1.24 times.
+A second run of these changes, on a saturated machine, gave 103 and 117 idle segments, and 103 and 29 per reassignment. So only the simulation counts a reassignment reliably.
 
 ### A wave on 12 nodes
 
