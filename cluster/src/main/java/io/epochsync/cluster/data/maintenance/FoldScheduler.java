@@ -26,9 +26,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the due {@link FoldPass}es of a shard's replicas, one checkpoint at a time and never under
- * bulk load or heavy writes. Followers also wait while the machine is busy. Nothing waits for it,
- * because a resync builds the states whose images are too old. See journal/stored-states.md. Owned
- * by the event loop.
+ * bulk load or heavy writes. It also waits while the node batches live writes, which more load
+ * would prolong. Nothing waits for it, because a resync builds the states whose images are too old.
+ * See journal/stored-states.md. Owned by the event loop.
  */
 public final class FoldScheduler {
   private static final long INTERVAL_MILLIS = 1_000;
@@ -117,11 +117,11 @@ public final class FoldScheduler {
     loop.schedule(INTERVAL_MILLIS, this::checkTeams);
   }
 
-  /** Lists the due teams again, because leaders can have changed. A leader's pass continues. */
+  /** Lists the due teams again, because leaders can have changed. A started pass continues. */
   private void checkTeams() {
     Target started = pass == null ? null : dueTeams.getFirst();
     dueTeams.clear();
-    if (started != null && started.replica.isServing(started.state) && started.replica.isLeader()) {
+    if (started != null && started.replica.isServing(started.state)) {
       dueTeams.add(started);
     } else {
       pass = null;
@@ -146,6 +146,7 @@ public final class FoldScheduler {
 
   private boolean hasSpareCapacity() {
     return loop.getMonotonicMillis() >= loadEndMillis
+        && loop.getBatchingMillis() == 0
         && !bulkLoad.isUnderBulkLoad()
         && bulkLoad.resyncPages().getRunningWeight() == 0
         && !host.getLogStatus().isReplaying()
@@ -155,9 +156,7 @@ public final class FoldScheduler {
 
   private void runStep() {
     Target target = dueTeams.peek();
-    if (target == null
-        || !hasSpareCapacity()
-        || (!target.replica.isLeader() && loop.getBatchingMillis() > 0)) {
+    if (target == null || !hasSpareCapacity()) {
       scheduleTeamCheck();
     } else if (!target.replica.isServing(target.state)
         || (pass == null && !target.team.isFoldPassDue())) {
