@@ -60,7 +60,7 @@ public record NodeConfig(
 
   /**
    * Returns whether the node compiles the code of a storm after its start. On loopback it is off by
-   * default, because it takes about a minute of CPU time that tests and development do not get
+   * default, because it takes several minutes of CPU time that tests and development do not get
    * back. Enable it there for measurements. See journal/jit-warm-up.md.
    */
   public boolean isWarmUpEnabled() {
