@@ -3,7 +3,6 @@ package io.epochsync.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochsync.client.Edit;
-import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.consensus.simulated.SimulatedEventLoop;
 import io.epochsync.core.team.Feed;
@@ -40,7 +39,7 @@ final class CacheWarmerTest {
             gained, patient -> scenario.administrator.assignPatient(patient, List.of("north"))));
     scenario.scheduler.runFor(2_000);
 
-    scenario.leader.getMachine().getLoop().setJobsSuspended(EventLoop.Priority.READ, true);
+    scenario.leader.getMachine().getLoop().setPageBuildsSuspended(true);
 
     // One removal, a resync and a state for each gain, and the changes of p1.
     assertThat(scenario.pullEvents(reader, scenario.leader))
@@ -53,7 +52,7 @@ final class CacheWarmerTest {
     scenario.awaitResult(scenario.administrator.assignPatient("p0", List.of("south")));
     scenario.scheduler.runFor(10_000);
 
-    scenario.otherNode.getMachine().getLoop().setJobsSuspended(EventLoop.Priority.READ, true);
+    scenario.otherNode.getMachine().getLoop().setPageBuildsSuspended(true);
 
     assertThat(scenario.pullEvents(reader, scenario.otherNode)).hasSize(1 + CHANGE_COUNT / 2);
   }
@@ -67,7 +66,7 @@ final class CacheWarmerTest {
     scenario.awaitResult(scenario.administrator.assignPatient("p0", List.of("south")));
     scenario.scheduler.runFor(10_000);
 
-    loop.setJobsSuspended(EventLoop.Priority.READ, true);
+    loop.setPageBuildsSuspended(true);
     DirectReader.Pull pull = scenario.startPull(reader, scenario.otherNode);
     scenario.scheduler.runFor(2_000);
 

@@ -3,7 +3,6 @@ package io.epochsync.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochsync.client.Edit;
-import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.protocol.Event;
 import io.epochsync.protocol.Mutation;
 import io.epochsync.protocol.Operation;
@@ -111,9 +110,7 @@ final class FenceTest {
               SimulatedCluster.ADMINISTRATOR,
               List.of(Mutation.of("p2-note", "p2", note))));
     }
-    node.getMachine()
-        .getLoop()
-        .setJobsSuspended(EventLoop.Priority.READ, stage == PageStage.BEING_BUILT);
+    node.getMachine().getLoop().setPageBuildsSuspended(stage == PageStage.BEING_BUILT);
     DirectReader.Pull pull = scenario.startPull(reader, node);
     SimulatedSocket socket = pull.socket();
     if (stage == PageStage.HALF_SENT) {
@@ -130,7 +127,7 @@ final class FenceTest {
   /** Returns the records in the changes that arrive. */
   private List<String> resumePage(SimulatedNode node, DirectReader.Pull pull) {
     pull.socket().setSpeed(SimulatedSocket.Speed.FAST);
-    node.getMachine().getLoop().setJobsSuspended(EventLoop.Priority.READ, false);
+    node.getMachine().getLoop().setPageBuildsSuspended(false);
     node.getMachine().getLoop().resume();
     scenario.awaitResult(pull.end());
     return reader.takeEvents().stream()

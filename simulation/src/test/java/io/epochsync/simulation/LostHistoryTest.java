@@ -70,7 +70,7 @@ final class LostHistoryTest {
     scenario.awaitResult(service.openCluster(AdminCall.of("operator")));
     scenario.scheduler.runFor(2_000);
 
-    for (Priority priority : List.of(Priority.READ, Priority.BULK_READ)) {
+    for (Priority priority : List.of(Priority.LIVE_READ, Priority.READ, Priority.BULK_READ)) {
       scenario.leader.getMachine().getLoop().setJobsSuspended(priority, true);
     }
     SimulatedSocket socket = scenario.startPull(reader, scenario.leader).socket();

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochsync.client.Edit;
 import io.epochsync.cluster.api.SyncService;
-import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.core.model.Author;
 import io.epochsync.protocol.ErrorCode;
 import io.epochsync.protocol.Event;
@@ -162,12 +161,11 @@ final class ReaderBalanceTest {
     for (int count = 0; count < BLOCKING_READER_COUNT; count++) {
       blocker.startPull(node, Limits.DEFAULT_PAGE_BYTES, SyncService.PageEncoding.JSON, false);
     }
-    // A page that lacks only the feed's tail overtakes those that have waited for less time.
     scenario.scheduler.runFor(5_100);
   }
 
   private static void setBuildsSuspended(SimulatedNode node, boolean isSuspended) {
-    node.getMachine().getLoop().setJobsSuspended(EventLoop.Priority.READ, isSuspended);
+    node.getMachine().getLoop().setPageBuildsSuspended(isSuspended);
   }
 
   private SimulatedNode findRedirectionTarget(DirectReader reader) {

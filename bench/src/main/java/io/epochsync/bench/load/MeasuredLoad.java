@@ -34,9 +34,9 @@ import java.util.function.LongConsumer;
  * A shard's warm-up, storm and final pull. The load is open-loop: every operation starts at its
  * planned time, whatever earlier ones are doing, and its latency counts from that time.
  *
- * <p>Live writes and access operations have their own event loops, so that their latency does not
- * include waiting behind a storm download inside the generator. One thread calls the public
- * methods, in the order of their declaration.
+ * <p>Live writes and access operations have their own event loops, and so have polls, so that their
+ * latency does not include waiting behind another tablet's download inside the generator. One
+ * thread calls the public methods, in the order of their declaration.
  */
 public final class MeasuredLoad {
   /**
@@ -70,6 +70,7 @@ public final class MeasuredLoad {
   private final List<Tablet> tablets;
   private final Connector bulkConnector;
   private final Connector liveConnector;
+  private final Connector pollConnector;
   private final ConnectionPool livePool;
   private final ConnectionPool pollPool;
   private final ConnectionPool adminPool;
@@ -120,7 +121,8 @@ public final class MeasuredLoad {
             LIVE_CONNECTION_COUNT,
             context.plan.getFleet().getTabletCount() / context.plan.getShard().count());
     livePool = context.createSharedPool(liveConnector, liveConnectionCount);
-    pollPool = context.createSharedPool(bulkConnector, liveConnectionCount);
+    pollConnector = liveConnector.createSibling("bench-poll");
+    pollPool = context.createSharedPool(pollConnector, liveConnectionCount);
     adminPool = context.createSharedPool(liveConnector, ADMIN_CONNECTION_COUNT);
     streamPool = context.createSharedPool(bulkConnector, Integer.MAX_VALUE);
     administrator = new Administrator(context, adminPool);
@@ -212,6 +214,7 @@ public final class MeasuredLoad {
     stormTablets.forEach(storm -> storm.pool.close());
     livePool.close();
     pollPool.close();
+    pollConnector.close();
     adminPool.close();
     for (Latency latency : latencies) {
       if (latency.operation.equals(Metrics.LIVE_WRITE)) {

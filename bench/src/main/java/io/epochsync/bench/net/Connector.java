@@ -45,6 +45,7 @@ public final class Connector implements AutoCloseable {
   private static final int LIMITED_RECEIVE_BUFFER_BYTES = 128 << 10;
 
   private final EventLoopGroup loops;
+  private final int threadCount;
   private final SslContext sslContext;
   private final RunClock clock;
   private final Set<ArrivalTracker> arrivalTrackers = ConcurrentHashMap.newKeySet();
@@ -53,19 +54,34 @@ public final class Connector implements AutoCloseable {
   /** Starts the loops. Without {@code authorityFile}, TLS trusts the JDK's authorities. */
   public Connector(String name, int threadCount, @Nullable Path authorityFile, RunClock clock)
       throws IOException {
+    this(name, threadCount, createSslContext(authorityFile), clock);
+  }
+
+  private Connector(String name, int threadCount, SslContext sslContext, RunClock clock) {
     this.clock = clock;
-    SslContextBuilder builder =
-        SslContextBuilder.forClient().endpointIdentificationAlgorithm("HTTPS");
-    sslContext =
-        (authorityFile == null ? builder : builder.trustManager(authorityFile.toFile())).build();
-    if (sslContext.sessionContext() instanceof OpenSslSessionContext sessions) {
-      sessions.setSessionCacheEnabled(false);
-    }
+    this.threadCount = threadCount;
+    this.sslContext = sslContext;
     loops =
         new MultiThreadIoEventLoopGroup(
             threadCount,
             new DefaultThreadFactory(name, true),
             Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+  }
+
+  private static SslContext createSslContext(@Nullable Path authorityFile) throws IOException {
+    SslContextBuilder builder =
+        SslContextBuilder.forClient().endpointIdentificationAlgorithm("HTTPS");
+    SslContext context =
+        (authorityFile == null ? builder : builder.trustManager(authorityFile.toFile())).build();
+    if (context.sessionContext() instanceof OpenSslSessionContext sessions) {
+      sessions.setSessionCacheEnabled(false);
+    }
+    return context;
+  }
+
+  /** Returns a connector with the same settings and its own event loops. */
+  public Connector createSibling(String name) {
+    return new Connector(name, threadCount, sslContext, clock);
   }
 
   /** Passes to {@code consumer}, for each event loop, how many microseconds a task waits for it. */

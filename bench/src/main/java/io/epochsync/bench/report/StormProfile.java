@@ -22,8 +22,6 @@ public record StormProfile(
       selectSeries("process_cpu_seconds_total");
   private static final ToDoubleFunction<MetricsSample> PULL_BYTES =
       selectSeries("epochsync_pull_bytes_total");
-  private static final ToDoubleFunction<MetricsSample> RESYNC_BYTES =
-      selectSeries("epochsync_resync_bytes_total");
   private static final ToDoubleFunction<MetricsSample> MUTATIONS =
       selectSeries("epochsync_mutations_total");
 
@@ -90,12 +88,8 @@ public record StormProfile(
     return new StormProfile(
         List.of(
             findPhaseEnds("Pushes", servers, MUTATIONS, stormSeconds),
-            findPhaseEnds(
-                "Ordinary pulls",
-                servers,
-                sample -> PULL_BYTES.applyAsDouble(sample) - RESYNC_BYTES.applyAsDouble(sample),
-                stormSeconds),
-            findPhaseEnds("Resyncs", servers, RESYNC_BYTES, stormSeconds)),
+            findPhaseEnds("Catch-ups", servers, selectPageBytes("catch_up"), stormSeconds),
+            findPhaseEnds("Resyncs", servers, selectPageBytes("resync"), stormSeconds)),
         bounds,
         rows.rows);
   }
@@ -231,6 +225,10 @@ public record StormProfile(
 
   private static ToDoubleFunction<MetricsSample> selectSeries(String prefix) {
     return sample -> sample.sumSeries(prefix);
+  }
+
+  private static ToDoubleFunction<MetricsSample> selectPageBytes(String pageClass) {
+    return selectSeries("epochsync_page_bytes_total{class=\"" + pageClass);
   }
 
   private static ToDoubleFunction<MetricsSample> selectModes(String... modes) {

@@ -10,11 +10,11 @@ public sealed interface GatedResponse {
    * One page of a pull.
    *
    * @param isLast whether the response ends after this page
-   * @param isResync whether the page belongs to the download of a whole team
    */
-  record Frames(List<PageFrame> frames, boolean isLast, boolean isResync) implements GatedResponse {
+  record Frames(List<PageFrame> frames, boolean isLast, PageClass pageClass)
+      implements GatedResponse {
     public Frames(List<PageFrame> frames, boolean isLast) {
-      this(frames, isLast, false);
+      this(frames, isLast, PageClass.LIVE);
     }
   }
 

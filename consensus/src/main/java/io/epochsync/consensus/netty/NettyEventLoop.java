@@ -173,7 +173,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     Queue<Runnable> queue =
         switch (priority) {
           case URGENT, LOG_WRITE, LOG_READ -> urgentTasks;
-          case BULK_WRITE, READ, BULK_READ, MAINTENANCE -> bulkTasks;
+          case BULK_WRITE, LIVE_READ, READ, BULK_READ, MAINTENANCE -> bulkTasks;
         };
     workers.execute(
         priority,

@@ -42,8 +42,8 @@ final class WorkerPools {
 
   void execute(Priority priority, Runnable job) {
     switch (priority) {
-      case URGENT, BULK_WRITE ->
-          submitJob(urgentWorkers, urgentJobs, job, priority == Priority.BULK_WRITE);
+      case URGENT, BULK_WRITE, LIVE_READ ->
+          submitJob(urgentWorkers, urgentJobs, job, priority != Priority.URGENT);
       case READ, BULK_READ -> submitJob(workers, workerJobs, job, priority == Priority.BULK_READ);
       case MAINTENANCE -> maintenance.execute(job);
       case LOG_WRITE -> logWriter.execute(job);

@@ -15,7 +15,9 @@ public interface EventLoop {
     URGENT,
     /** Jobs that an admitted bulk write waits for, while it occupies the admission window. */
     BULK_WRITE,
-    /** Jobs that a page of changes waits for. */
+    /** Jobs that the page of an online tablet waits for. */
+    LIVE_READ,
+    /** Jobs that the page of a catch-up waits for. */
     READ,
     /** Jobs that a resync waits for. */
     BULK_READ,

@@ -89,7 +89,7 @@ final class NettyEventLoopTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"READ, BULK_READ", "URGENT, BULK_WRITE"})
+  @CsvSource({"READ, BULK_READ", "URGENT, BULK_WRITE", "URGENT, LIVE_READ"})
   void workersTakeJobsByPriority(EventLoop.Priority higher, EventLoop.Priority lower) {
     List<EventLoop.Priority> expected = List.of(higher, lower);
     List<EventLoop.Priority> actual = new ArrayList<>();

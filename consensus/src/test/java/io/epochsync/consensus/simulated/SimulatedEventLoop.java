@@ -201,6 +201,12 @@ public final class SimulatedEventLoop implements EventLoop {
     jobQueues.get(priority).scheduleDueSteps();
   }
 
+  /** Suspends or resumes the builds of polls and catch-ups. */
+  public void setPageBuildsSuspended(boolean isSuspended) {
+    setJobsSuspended(Priority.LIVE_READ, isSuspended);
+    setJobsSuspended(Priority.READ, isSuspended);
+  }
+
   void terminate() {
     isTerminated = true;
     shardLoops.forEach(loop -> loop.tasks.clear());

@@ -2,11 +2,9 @@ package io.epochsync.server.http;
 
 import io.netty.channel.Channel;
 import io.netty.util.concurrent.EventExecutor;
-import java.util.Comparator;
+import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.PriorityQueue;
-import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 
@@ -18,31 +16,52 @@ import java.util.concurrent.TimeUnit;
  * <p>The bytes of a distant reader are mostly on the wire and not in a queue, so they count less in
  * proportion to its round-trip time. Bytes beyond a reader's receive window do not count, so
  * stalled readers do not delay others.
+ *
+ * <p>The readers of one address, such as a clinic's, probably share a link. They get only the
+ * smallest window, so that they neither overflow that link nor delay the others.
  */
 final class EgressWindow {
   /** The {@code sinceNanos} of an output that has started, which goes first. */
   static final long STARTED = Long.MIN_VALUE;
 
-  private static final long WINDOW_BYTES = 1 << 20;
   private static final long NEARBY_ROUND_TRIP_MICROS = 8_000;
   private static final long MAX_HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   /** Bytes that stay unacknowledged for longer wait for a slow reader and not for the network. */
   private static final long MAX_HOLD_ROUND_TRIPS = 30;
 
+  /**
+   * A nearby reader's bytes count this long for its address. With a shorter time, the thread would
+   * keep filling the queue of a slow link.
+   */
+  private static final long MAX_ADDRESS_HOLD_ROUND_TRIPS = 500;
+
+  private static final long MAX_ADDRESS_HOLD_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private static final long POLL_MICROS = 700;
 
   private final EventExecutor executor;
   private final Executor bulkExecutor;
-  private final Queue<Write> waitingWrites =
-      new PriorityQueue<>(Comparator.comparingLong(Write::sinceNanos));
+  private final Map<Object, Long> queuedBytesByAddress = new HashMap<>();
+  private final EgressQueue<Object> waitingWrites =
+      new EgressQueue<>(
+          address -> queuedBytesByAddress.getOrDefault(address, 0L) >= EgressLimit.MIN_BYTES);
   private final Map<Channel, Sender> senders = new HashMap<>();
+  private final EgressLimit limit = new EgressLimit(System.nanoTime());
   private long queuedBytes;
+  private long unmeasuredBytes;
+  private boolean isBlocked;
   private boolean isRunScheduled;
 
-  private record Write(Runnable task, long sinceNanos) {}
+  private static final class Sender {
+    final SocketWriter socket;
+    long lastWriteNanos;
+    long unmeasuredBytes;
 
-  private record Sender(SocketWriter socket, long lastWriteNanos) {}
+    Sender(SocketWriter socket) {
+      this.socket = socket;
+    }
+  }
 
   EgressWindow(EventExecutor executor, Executor bulkExecutor) {
     this.executor = executor;
@@ -50,8 +69,8 @@ final class EgressWindow {
   }
 
   /** Runs {@code write} when the window has room, in the order of {@code sinceNanos}. */
-  void submit(Runnable write, long sinceNanos) {
-    waitingWrites.add(new Write(write, sinceNanos));
+  void submit(Channel channel, Runnable write, long sinceNanos) {
+    waitingWrites.addWrite(write, getAddress(channel), sinceNanos);
     if (!isRunScheduled) {
       isRunScheduled = true;
       bulkExecutor.execute(this::runNextWrite);
@@ -63,55 +82,85 @@ final class EgressWindow {
   }
 
   long getFreeBytes() {
-    return WINDOW_BYTES - queuedBytes;
+    return limit.getBytes() - queuedBytes;
   }
 
   void recordWrite(Channel channel, SocketWriter socket, int byteCount) {
-    senders.put(channel, new Sender(socket, System.nanoTime()));
+    Sender sender = senders.computeIfAbsent(channel, _ -> new Sender(socket));
+    sender.lastWriteNanos = System.nanoTime();
+    sender.unmeasuredBytes += byteCount;
+    unmeasuredBytes += byteCount;
     queuedBytes += byteCount;
+    queuedBytesByAddress.merge(getAddress(channel), (long) byteCount, Long::sum);
+  }
+
+  /** A closed channel has no address. */
+  private static Object getAddress(Channel channel) {
+    return channel.remoteAddress() instanceof InetSocketAddress address
+        ? address.getAddress()
+        : channel;
   }
 
   private void runNextWrite() {
-    if (queuedBytes >= WINDOW_BYTES / 2) {
+    if (unmeasuredBytes >= EgressLimit.MIN_BYTES / 2 || isBlocked) {
       measureQueuedBytes();
     }
-    if (waitingWrites.isEmpty()) {
-      isRunScheduled = false;
-    } else if (queuedBytes >= WINDOW_BYTES) {
+    Runnable write = queuedBytes < limit.getBytes() ? waitingWrites.pollWrite() : null;
+    isBlocked = write == null && !waitingWrites.isEmpty();
+    if (write != null) {
+      bulkExecutor.execute(this::runNextWrite);
+      write.run();
+    } else if (isBlocked) {
       executor.schedule(this::runNextWrite, POLL_MICROS, TimeUnit.MICROSECONDS);
     } else {
-      bulkExecutor.execute(this::runNextWrite);
-      waitingWrites.remove().task.run();
+      isRunScheduled = false;
     }
   }
 
   private void measureQueuedBytes() {
     long nowNanos = System.nanoTime();
     queuedBytes = 0;
+    unmeasuredBytes = 0;
+    queuedBytesByAddress.clear();
     senders
         .entrySet()
-        .removeIf(
-            entry -> {
-              Sender sender = entry.getValue();
-              SendQueue.Flight flight =
-                  nowNanos - sender.lastWriteNanos < MAX_HOLD_NANOS
-                      ? SendQueue.findFlight(entry.getKey())
-                      : null;
-              // The acknowledgement of a last single segment can be delayed.
-              if (flight == null
-                  || nowNanos - sender.lastWriteNanos
-                      > TimeUnit.MICROSECONDS.toNanos(
-                          MAX_HOLD_ROUND_TRIPS * flight.minRoundTripMicros())
-                  || flight.segmentCount() <= (flight.hasUnsentBytes() ? 0 : 1)) {
-                return true;
-              }
-              queuedBytes +=
-                  Math.min(
-                          sender.socket.getWrittenBytes() - flight.acknowledgedBytes(),
-                          flight.receiveWindowBytes())
-                      * NEARBY_ROUND_TRIP_MICROS
-                      / Math.max(NEARBY_ROUND_TRIP_MICROS, flight.minRoundTripMicros());
-              return false;
-            });
+        .removeIf(entry -> !measureSender(entry.getKey(), entry.getValue(), nowNanos));
+  }
+
+  /** Adds the sender's queued bytes, or returns false if it no longer counts. */
+  private boolean measureSender(Channel channel, Sender sender, long nowNanos) {
+    long ageNanos = nowNanos - sender.lastWriteNanos;
+    SendQueue.Flight flight =
+        ageNanos < MAX_ADDRESS_HOLD_NANOS ? SendQueue.findFlight(channel) : null;
+    limit.recordBytes(flight == null ? 0 : weighBytes(sender.unmeasuredBytes, flight), nowNanos);
+    sender.unmeasuredBytes = 0;
+    // The acknowledgement of a last single segment can be delayed.
+    if (flight == null || flight.segmentCount() <= (flight.hasUnsentBytes() ? 0 : 1)) {
+      return false;
+    }
+    long roundTripNanos = TimeUnit.MICROSECONDS.toNanos(flight.minRoundTripMicros());
+    boolean countsForWindow =
+        ageNanos < Math.min(MAX_HOLD_NANOS, MAX_HOLD_ROUND_TRIPS * roundTripNanos);
+    boolean countsForAddress =
+        countsForWindow
+            || (flight.minRoundTripMicros() <= NEARBY_ROUND_TRIP_MICROS
+                && ageNanos < MAX_ADDRESS_HOLD_ROUND_TRIPS * roundTripNanos);
+    long byteCount =
+        weighBytes(
+            Math.min(
+                sender.socket.getWrittenBytes() - flight.acknowledgedBytes(),
+                flight.receiveWindowBytes()),
+            flight);
+    queuedBytes += countsForWindow ? byteCount : 0;
+    if (countsForAddress) {
+      queuedBytesByAddress.merge(getAddress(channel), byteCount, Long::sum);
+    }
+    return countsForAddress;
+  }
+
+  private static long weighBytes(long byteCount, SendQueue.Flight flight) {
+    return byteCount
+        * NEARBY_ROUND_TRIP_MICROS
+        / Math.max(NEARBY_ROUND_TRIP_MICROS, flight.minRoundTripMicros());
   }
 }

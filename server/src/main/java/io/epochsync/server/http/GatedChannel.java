@@ -3,6 +3,7 @@ package io.epochsync.server.http;
 import static java.util.Objects.requireNonNull;
 
 import io.epochsync.cluster.api.GatedResponse;
+import io.epochsync.cluster.api.PageClass;
 import io.epochsync.cluster.api.PageFrame;
 import io.epochsync.cluster.api.ResponseChannel;
 import io.epochsync.cluster.api.Transmission;
@@ -161,22 +162,21 @@ final class GatedChannel implements ResponseChannel {
     } else {
       connection.executeInEgressWindow(
           () -> writeChunk(transmission, buffers, null),
-          selectQueueNanos(page, recordBytes, startNanos, System.nanoTime()));
+          selectQueueNanos(page.pageClass(), startNanos, System.nanoTime()));
     }
   }
 
   /**
-   * Returns the time by which {@code page} is ordered in the egress queue. A response that ends
-   * with one slice, such as an online tablet's poll, waits for no catch-up. A catch-up keeps its
-   * position, so it ends before its team changes much. The far more numerous pages of a resync each
-   * wait again.
+   * Returns the time by which a page is ordered in the egress queue. A catch-up keeps its position,
+   * so it ends before its team changes much. The far more numerous pages of a resync each wait
+   * again.
    */
-  static long selectQueueNanos(
-      GatedResponse.Frames page, long byteCount, long startNanos, long nowNanos) {
-    if (page.isLast() && byteCount <= IoThread.DEFAULT_SLICE_BYTES) {
-      return EgressWindow.STARTED;
-    }
-    return page.isResync() ? nowNanos : startNanos;
+  static long selectQueueNanos(PageClass pageClass, long startNanos, long nowNanos) {
+    return switch (pageClass) {
+      case LIVE -> startNanos - TimeUnit.MILLISECONDS.toNanos(PageClass.LIVE_ADVANTAGE_MILLIS);
+      case CATCH_UP -> startNanos;
+      case RESYNC -> nowNanos;
+    };
   }
 
   private void sendJson(Transmission transmission, GatedJson json) {
@@ -239,7 +239,9 @@ final class GatedChannel implements ResponseChannel {
         .metrics()
         .countGatedBytes(
             ResponseWriter.countBytes(buffers),
-            transmission.getResponse() instanceof GatedResponse.Frames frames && frames.isResync());
+            transmission.getResponse() instanceof GatedResponse.Frames frames
+                ? frames.pageClass()
+                : null);
     addFraming(
         buffers,
         transmission.getResponse() instanceof GatedResponse.Document document

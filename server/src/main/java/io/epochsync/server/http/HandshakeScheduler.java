@@ -34,8 +34,7 @@ final class HandshakeScheduler extends ChannelInboundHandlerAdapter {
   public void channelRead(ChannelHandlerContext context, Object message) {
     heldBuffers.add((ByteBuf) message);
     if (heldBuffers.size() == 1) {
-      // Started handshakes go first, so that their tablets do not wait for the whole burst.
-      connection.executeBulk(() -> releaseInput(context), flightCount > 0);
+      connection.queueHandshakeFlight(() -> releaseInput(context), flightCount == 0);
     }
     if (heldBuffers.size() >= MAX_HELD_BUFFERS || !((ByteBuf) message).isWritable()) {
       context.channel().config().setAutoRead(false);

@@ -86,14 +86,14 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
   }
 
-  /** As {@link #execute}, with low priority. See {@link IoThread#executeBulk}. */
-  void executeBulk(Runnable task, boolean hasStarted) {
-    thread.executeBulk(() -> runTask(task), hasStarted);
+  /** As {@link #execute}, with low priority. See {@link IoThread#queueHandshakeFlight}. */
+  void queueHandshakeFlight(Runnable task, boolean isFirst) {
+    thread.queueHandshakeFlight(() -> runTask(task), isFirst);
   }
 
   /** As {@link #execute}, for a task that writes bulk data. See {@link EgressWindow#submit}. */
   void executeInEgressWindow(Runnable task, long sinceNanos) {
-    thread.egress.submit(() -> runTask(task), sinceNanos);
+    thread.egress.submit(channel, () -> runTask(task), sinceNanos);
   }
 
   void resetConnection(ResetCause cause) {

@@ -2,6 +2,7 @@ package io.epochsync.server.http;
 
 import static java.util.Objects.requireNonNull;
 
+import io.epochsync.cluster.api.PageClass;
 import io.epochsync.cluster.api.PageFrame;
 import io.epochsync.protocol.Event;
 import io.epochsync.protocol.Frame;
@@ -14,11 +15,13 @@ import java.time.Duration;
 import java.util.EnumMap;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The meters of the HTTP layer. No label depends on what a client sends. Thread-safe. */
 final class HttpMetrics {
@@ -33,7 +36,7 @@ final class HttpMetrics {
   private final Map<ResetCause, Counter> resets = new EnumMap<>(ResetCause.class);
   private final Map<Event.ResyncReason, Counter> resyncs = new EnumMap<>(Event.ResyncReason.class);
   private final Counter gatedBytes;
-  private final Counter resyncBytes;
+  private final Map<PageClass, Counter> pageBytes = new EnumMap<>(PageClass.class);
   private final Counter partialPages;
   private final Counter finalPages;
 
@@ -61,7 +64,12 @@ final class HttpMetrics {
       resyncs.put(reason, registry.counter("epochsync.resyncs", "reason", reason.getWireName()));
     }
     gatedBytes = registry.counter("epochsync.pull.bytes");
-    resyncBytes = registry.counter("epochsync.resync.bytes");
+    for (PageClass pageClass : PageClass.values()) {
+      pageBytes.put(
+          pageClass,
+          registry.counter(
+              "epochsync.page.bytes", "class", pageClass.name().toLowerCase(Locale.ROOT)));
+    }
     partialPages = registry.counter("epochsync.pages", "has_more", "true");
     finalPages = registry.counter("epochsync.pages", "has_more", "false");
   }
@@ -87,9 +95,12 @@ final class HttpMetrics {
     requireNonNull(resets.get(cause)).increment();
   }
 
-  void countGatedBytes(long byteCount, boolean isResync) {
+  /** {@code pageClass} is null for a response that is no page. */
+  void countGatedBytes(long byteCount, @Nullable PageClass pageClass) {
     gatedBytes.increment(byteCount);
-    resyncBytes.increment(isResync ? byteCount : 0);
+    if (pageClass != null) {
+      requireNonNull(pageBytes.get(pageClass)).increment(byteCount);
+    }
   }
 
   void countPage(List<PageFrame> frames) {

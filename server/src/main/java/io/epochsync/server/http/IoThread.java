@@ -2,21 +2,27 @@ package io.epochsync.server.http;
 
 import io.netty.util.concurrent.EventExecutor;
 import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.Queue;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * What the connections of one I/O thread share: its low-priority queue, its part of the response
+ * What the connections of one I/O thread share: its low-priority work, its part of the response
  * memory and its idle connections. Owned by that thread.
  */
 final class IoThread {
   /** How long bulk tasks run before the thread polls its sockets again. */
   private static final long BULK_QUANTUM_NANOS = 500_000;
+
+  /**
+   * While both wait, handshakes get this many times the time of pages. A tablet's pushes wait for
+   * its handshake, and the rest suffices for live pages. See journal/request-classes.md.
+   */
+  private static final int HANDSHAKE_WEIGHT = 5;
 
   static final int MAX_SLICE_BYTES = 512 << 10;
   static final int DEFAULT_SLICE_BYTES = 128 << 10;
@@ -26,7 +32,8 @@ final class IoThread {
 
   private final EventExecutor executor;
   private final long responseBudgetBytes;
-  private final Deque<Runnable> bulkTasks = new ArrayDeque<>();
+  private final HandshakeQueue handshakes = new HandshakeQueue();
+  private final Queue<Runnable> egressTasks = new ArrayDeque<>();
 
   /** The heap that each unwritten response holds, ordered by the time of its last progress. */
   private final SequencedMap<ResponseWriter, Long> responseSizes = new LinkedHashMap<>();
@@ -34,25 +41,19 @@ final class IoThread {
   private final SequencedSet<HttpConnection> idleConnections = new LinkedHashSet<>();
   private final AtomicLong responseBytes = new AtomicLong();
   private boolean isBulkRunScheduled;
+  private long egressCreditNanos;
 
   private long sliceBytes;
 
   IoThread(EventExecutor executor, long responseBudgetBytes) {
     this.executor = executor;
-    egress = new EgressWindow(executor, task -> executeBulk(task, false));
+    egress = new EgressWindow(executor, this::queueEgressTask);
     this.responseBudgetBytes = responseBudgetBytes;
   }
 
-  /**
-   * Queues {@code task} behind all socket events and ordinary tasks. Work that has started goes
-   * before other bulk tasks.
-   */
-  void executeBulk(Runnable task, boolean hasStarted) {
-    if (hasStarted) {
-      bulkTasks.addFirst(task);
-    } else {
-      bulkTasks.addLast(task);
-    }
+  /** Queues the input of a new connection behind all socket events and ordinary tasks. */
+  void queueHandshakeFlight(Runnable task, boolean isFirst) {
+    handshakes.addFlight(task, isFirst);
     scheduleBulkRun();
   }
 
@@ -119,8 +120,17 @@ final class IoThread {
     idleConnections.removeFirst().resetConnection(ResetCause.CONNECTION_LIMIT);
   }
 
+  private void queueEgressTask(Runnable task) {
+    egressTasks.add(task);
+    scheduleBulkRun();
+  }
+
+  private boolean hasBulkTasks() {
+    return !handshakes.isEmpty() || !egressTasks.isEmpty();
+  }
+
   private void scheduleBulkRun() {
-    if (!isBulkRunScheduled && !bulkTasks.isEmpty()) {
+    if (!isBulkRunScheduled && hasBulkTasks()) {
       isBulkRunScheduled = true;
       // Unlike execute, schedule makes the event loop poll its sockets first.
       executor.schedule(this::runBulkTasks, 0, TimeUnit.NANOSECONDS);
@@ -129,9 +139,17 @@ final class IoThread {
 
   private void runBulkTasks() {
     long startNanos = System.nanoTime();
+    long nowNanos = startNanos;
     try {
-      while (!bulkTasks.isEmpty() && System.nanoTime() - startNanos < BULK_QUANTUM_NANOS) {
-        bulkTasks.remove().run();
+      while (hasBulkTasks() && nowNanos - startNanos < BULK_QUANTUM_NANOS) {
+        boolean isContended = !handshakes.isEmpty() && !egressTasks.isEmpty();
+        boolean isEgressNext = isContended ? egressCreditNanos > 0 : handshakes.isEmpty();
+        (isEgressNext ? egressTasks.remove() : handshakes.takeFlight()).run();
+        long elapsedNanos = System.nanoTime() - nowNanos;
+        nowNanos += elapsedNanos;
+        if (isContended) {
+          egressCreditNanos += isEgressNext ? -elapsedNanos : elapsedNanos / HANDSHAKE_WEIGHT;
+        }
       }
     } finally {
       isBulkRunScheduled = false;

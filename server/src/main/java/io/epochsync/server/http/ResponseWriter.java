@@ -150,7 +150,7 @@ final class ResponseWriter {
   private void continueOutput(Output output, long remainingBytes, long countedBytes) {
     if (remainingBytes > 0) {
       thread.egress.submit(
-          () -> writeSlice(output, remainingBytes, countedBytes), EgressWindow.STARTED);
+          channel, () -> writeSlice(output, remainingBytes, countedBytes), EgressWindow.STARTED);
       return;
     }
     if (countedBytes > 0) {

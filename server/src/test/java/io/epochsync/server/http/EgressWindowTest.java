@@ -2,6 +2,7 @@ package io.epochsync.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.util.concurrent.ImmediateEventExecutor;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -14,10 +15,11 @@ class EgressWindowTest {
   void runsStartedOutputsAndThenTheOldestResponse() {
     Queue<Runnable> tasks = new ArrayDeque<>();
     EgressWindow window = new EgressWindow(ImmediateEventExecutor.INSTANCE, tasks::add);
+    EmbeddedChannel channel = new EmbeddedChannel();
     List<String> names = new ArrayList<>();
-    window.submit(() -> names.add("newer"), 20);
-    window.submit(() -> names.add("older"), 10);
-    window.submit(() -> names.add("started"), EgressWindow.STARTED);
+    window.submit(channel, () -> names.add("newer"), 20);
+    window.submit(channel, () -> names.add("older"), 10);
+    window.submit(channel, () -> names.add("started"), EgressWindow.STARTED);
     while (!tasks.isEmpty()) {
       tasks.remove().run();
     }

@@ -2,28 +2,29 @@ package io.epochsync.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochsync.cluster.api.GatedResponse;
+import io.epochsync.cluster.api.PageClass;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 final class PageQueueOrderTest {
-  private static final long NOW_NANOS = 100;
+  private static final long NOW_SECONDS = 100;
 
   @Test
-  void pollPrecedesCatchUpsWhichPrecedeAnOlderResync() {
-    long poll = selectQueueNanos(true, false, 30_000, 90);
-    long olderCatchUp = selectQueueNanos(false, false, 30_000, 20);
-    long newerCatchUp = selectQueueNanos(true, false, 500_000, 30);
-    long resync = selectQueueNanos(false, true, 500_000, 10);
+  void pollPrecedesRecentCatchUpsWhichPrecedeAnOlderResync() {
+    long starvingCatchUp = selectQueueNanos(PageClass.CATCH_UP, 70);
+    long poll = selectQueueNanos(PageClass.LIVE, 99);
+    long olderCatchUp = selectQueueNanos(PageClass.CATCH_UP, 90);
+    long newerCatchUp = selectQueueNanos(PageClass.CATCH_UP, 95);
+    long resync = selectQueueNanos(PageClass.RESYNC, 10);
 
-    assertThat(List.of(poll, olderCatchUp, newerCatchUp, resync))
+    assertThat(List.of(starvingCatchUp, poll, olderCatchUp, newerCatchUp, resync))
         .isSorted()
         .doesNotHaveDuplicates();
   }
 
-  private static long selectQueueNanos(
-      boolean isLast, boolean isResync, long byteCount, long startNanos) {
+  private static long selectQueueNanos(PageClass pageClass, long startSeconds) {
     return GatedChannel.selectQueueNanos(
-        new GatedResponse.Frames(List.of(), isLast, isResync), byteCount, startNanos, NOW_NANOS);
+        pageClass, TimeUnit.SECONDS.toNanos(startSeconds), TimeUnit.SECONDS.toNanos(NOW_SECONDS));
   }
 }

@@ -216,7 +216,8 @@ public final class SimulatedSocket implements ResponseChannel {
         transfer.response =
             new GatedResponse.Frames(
                 page.frames().stream().map(PageFrame::toFrame).map(PageFrame::of).toList(),
-                page.isLast());
+                page.isLast(),
+                page.pageClass());
       }
       checker.recordWritten();
       transfer.transmission.onWritten();

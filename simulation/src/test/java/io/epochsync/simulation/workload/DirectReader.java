@@ -1,6 +1,7 @@
 package io.epochsync.simulation.workload;
 
 import io.epochsync.cluster.api.GatedResponse;
+import io.epochsync.cluster.api.PageClass;
 import io.epochsync.cluster.api.PageFrame;
 import io.epochsync.cluster.api.SyncService;
 import io.epochsync.core.model.Author;
@@ -22,6 +23,7 @@ public final class DirectReader {
   private final Author author;
   private final String team;
   private final List<List<Frame>> pages = new ArrayList<>();
+  private final List<PageClass> pageClasses = new ArrayList<>();
   private String cursor;
   private ApiException lastRefusal;
 
@@ -44,6 +46,7 @@ public final class DirectReader {
           public void onResponse(GatedResponse response) {
             GatedResponse.Frames page = (GatedResponse.Frames) response;
             pages.add(page.frames().stream().map(PageFrame::toFrame).toList());
+            pageClasses.add(page.pageClass());
             cursor = readCursor(pages.getLast());
             if (page.isLast()) {
               end.complete(null);
@@ -69,6 +72,13 @@ public final class DirectReader {
             encoding,
             receiver),
         end);
+  }
+
+  /** Returns the classes of the pages that have arrived since the previous call. */
+  public List<PageClass> takePageClasses() {
+    List<PageClass> classes = List.copyOf(pageClasses);
+    pageClasses.clear();
+    return classes;
   }
 
   public ApiException getLastRefusal() {

@@ -2,6 +2,7 @@ package io.epochsync.cluster.data.sync;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.epochsync.cluster.api.PageClass;
 import io.epochsync.cluster.api.PageFrame;
 import io.epochsync.cluster.data.fence.PageMemory;
 import io.epochsync.cluster.data.replica.PartitionReplica;
@@ -64,21 +65,14 @@ final class PageBuilder {
     cachedFrames.forEach(frame -> reservation.retainPayload(frame.payload()));
   }
 
-  /** Returns whether every part that is not cached is a short range of the feed. */
-  boolean lacksOnlySlices() {
-    return plan.chunk() == null
-        && plan.parts().stream()
-            .noneMatch(
-                part ->
-                    part instanceof PagePlan.SharedFrame shared
-                        && shared.payload().getRetention() != SharedBuild.Retention.SHORT
-                        && builds.findCurrent(shared.payload()) == null);
-  }
-
   /** Returns the page, or empty if some of its data was deleted meanwhile. */
-  CompletableFuture<Optional<BuiltPage>> build() {
+  CompletableFuture<Optional<BuiltPage>> build(PageClass pageClass) {
     EventLoop.Priority priority =
-        plan.isResync() ? EventLoop.Priority.BULK_READ : EventLoop.Priority.READ;
+        switch (pageClass) {
+          case LIVE -> EventLoop.Priority.LIVE_READ;
+          case CATCH_UP -> EventLoop.Priority.READ;
+          case RESYNC -> EventLoop.Priority.BULK_READ;
+        };
     SharedBuilds.Batch<Payload> batch = builds.new Batch<>(replica.store, priority);
     CompletableFuture<Optional<BuiltPage>> page =
         Futures.callAll(

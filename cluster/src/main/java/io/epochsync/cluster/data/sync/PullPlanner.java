@@ -1,5 +1,6 @@
 package io.epochsync.cluster.data.sync;
 
+import io.epochsync.cluster.api.PageClass;
 import io.epochsync.cluster.data.admission.AdmissionQueue;
 import io.epochsync.cluster.data.fence.PageMemory;
 import io.epochsync.consensus.runtime.EventLoop;
@@ -20,7 +21,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class PullPlanner {
   private static final long RESYNC_GROUPING_MILLIS = 120_000;
-  private static final long SMALL_BUILD_ADVANTAGE_MILLIS = 5_000;
   private static final int MAX_STREAM_PAGE_BYTES = 512 << 10;
 
   private final EventLoop loop;
@@ -106,10 +106,9 @@ final class PullPlanner {
   /**
    * Returns the time by which a page is ordered in its queue. The first page of a resync goes
    * ahead, because it makes the tablet drop outdated data. After it, the resyncs of one team run
-   * together, so that its states are built once even if the cache cannot hold every team. A page
-   * that lacks only the feed's tail or priority states overtakes pages that need whole blocks.
+   * together, so that its states are built once even if the cache cannot hold every team.
    */
-  long selectQueueTime(PagePlan plan, PageBuilder builder, StartPosition position) {
+  long selectQueueTime(PagePlan plan, PageClass pageClass, StartPosition position) {
     long nowMillis = loop.getMonotonicMillis();
     if (plan.isResync() && !isScanning(position)) {
       return nowMillis - 2 * RESYNC_GROUPING_MILLIS;
@@ -119,9 +118,7 @@ final class PullPlanner {
           - Math.floorMod(
               startMillis - hashes.hashText(pull.request().team()), RESYNC_GROUPING_MILLIS);
     }
-    return plan.endsWithPriorityEvent() || builder.lacksOnlySlices()
-        ? nowMillis - SMALL_BUILD_ADVANTAGE_MILLIS
-        : nowMillis;
+    return pageClass == PageClass.LIVE ? nowMillis - PageClass.LIVE_ADVANTAGE_MILLIS : nowMillis;
   }
 
   /** Returns the totals before {@code plan}. Behind the horizon, states replace the changes. */

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.epochsync.cluster.api.GatedResponse;
+import io.epochsync.cluster.api.PageClass;
 import io.epochsync.cluster.api.PageFrame;
 import io.epochsync.cluster.control.state.HistoryRecord;
 import io.epochsync.cluster.data.admission.AdmissionQueue;
@@ -63,6 +64,7 @@ final class PullSession implements GatedTransmission.Sender {
   private final LostCursorCheck lostCursors;
   private final ReaderBalancer balancer;
   private final PullPlanner planner;
+  private final PageClassifier classifier = new PageClassifier();
   private final StreamKeepalive keepalive;
   private final UnsentWork unsentWork;
   private final Partition state;
@@ -191,9 +193,12 @@ final class PullSession implements GatedTransmission.Sender {
     return pull.channel().isOpen();
   }
 
-  /** Returns whether this is a stream that another replica could continue. */
+  /**
+   * Returns whether this is a stream that waits for the backlog, and that another replica could
+   * continue.
+   */
   boolean isMovable() {
-    return pull.isStream() && !pull.request().hasPriorityPatients() && pendingMove == null;
+    return pull.isStream() && classifier.getCurrentClass() != PageClass.LIVE && pendingMove == null;
   }
 
   /**
@@ -236,6 +241,7 @@ final class PullSession implements GatedTransmission.Sender {
     position = next;
     long nowMillis = loop.getMonotonicMillis();
     keepalive.recordPage();
+    classifier.recordWrittenPage(page.hasMore);
     if (page.isLast || !page.hasMore) {
       unsentWork.recordLastPage();
     } else {
@@ -297,6 +303,7 @@ final class PullSession implements GatedTransmission.Sender {
     if (sentPage == null && !hasExpired) {
       pull.channel().setBacklog(PullPlanner.measureBacklog(team, plan));
     }
+    classifier.recordPlan(team, position, plan);
     if (!hasExpired && !pull.request().hasPriorityPatients()) {
       unsentWork.recordPlan(team, position, plan);
     }
@@ -308,7 +315,7 @@ final class PullSession implements GatedTransmission.Sender {
           pageMemory.reserve(planner.estimateMemory(plan)),
           reservation -> {
             memory = reservation;
-            enqueueBuild(team, plan, builder);
+            enqueueBuild(team, plan);
           },
           this::failPage);
       return;
@@ -322,10 +329,10 @@ final class PullSession implements GatedTransmission.Sender {
     }
     startKeepalive();
     if (queue.isBusy()) {
-      enqueueBuild(team, plan, builder);
+      enqueueBuild(team, plan);
     } else {
       reserveMemory(plan, builder);
-      sendWhenBuilt(queue.submit(1, builder::build));
+      sendWhenBuilt(queue.submit(1, () -> builder.build(classifier.getCurrentClass())));
     }
   }
 
@@ -383,7 +390,7 @@ final class PullSession implements GatedTransmission.Sender {
         0, loop.getMonotonicMillis() - startMillis + replica.gate.getRemainingLeaseMillis());
   }
 
-  private void enqueueBuild(Team team, PagePlan plan, PageBuilder builder) {
+  private void enqueueBuild(Team team, PagePlan plan) {
     if (finishMove()) {
       // A keepalive can end the session while it waits for its reservation.
       releaseMemory();
@@ -393,7 +400,10 @@ final class PullSession implements GatedTransmission.Sender {
     sendWhenBuilt(
         planner
             .selectQueue(plan)
-            .submit(1, planner.selectQueueTime(plan, builder, position), () -> buildPage(team)));
+            .submit(
+                1,
+                planner.selectQueueTime(plan, classifier.getCurrentClass(), position),
+                () -> buildPage(team)));
   }
 
   private void sendWhenBuilt(CompletableFuture<Optional<PageBuilder.BuiltPage>> build) {
@@ -484,7 +494,7 @@ final class PullSession implements GatedTransmission.Sender {
     }
     PageBuilder builder = new PageBuilder(builds, replica, plan);
     reserveMemory(plan, builder);
-    return builder.build();
+    return builder.build(classifier.getCurrentClass());
   }
 
   private void sendPage(PageBuilder.BuiltPage page) {
@@ -503,7 +513,7 @@ final class PullSession implements GatedTransmission.Sender {
     long leaseEndMillis =
         plan.scope().hasRecordData() && pull.acceptsLeaseEnd() ? getLeaseEndMillis() : NO_LEASE_END;
     List<PageFrame> frames = endPage(page.frames(), page.cursor(), plan.hasMore(), leaseEndMillis);
-    GatedResponse response = new GatedResponse.Frames(frames, isLast, plan.isResync());
+    GatedResponse response = new GatedResponse.Frames(frames, isLast, classifier.getCurrentClass());
     sentPage = new SentPage(page.cursor(), plan.scope().patients().size(), plan.hasMore(), isLast);
     replica.addLoad(frames.size());
     if (!plan.scope().hasRecordData()) {

@@ -1,0 +1,65 @@
+package io.epochsync.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochsync.client.Edit;
+import io.epochsync.cluster.api.PageClass;
+import io.epochsync.cluster.api.SyncService;
+import io.epochsync.protocol.Limits;
+import io.epochsync.protocol.Operation;
+import io.epochsync.protocol.Operations;
+import io.epochsync.simulation.workload.DirectReader;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+final class PageClassTest {
+  private final Scenario scenario = new Scenario(1);
+  private final DirectReader reader = new DirectReader(scenario.cluster, Scenario.NURSE, "north");
+
+  @BeforeEach
+  void downloadTeam() {
+    scenario.importPatient("p1", "north");
+    assertThat(pullPages()).containsOnly(PageClass.RESYNC);
+  }
+
+  @Test
+  void catchUpStaysOneToItsEndAndTheNextPollIsLive() {
+    pushRecords("offline", 2_100);
+    assertThat(pullPages()).hasSizeGreaterThan(1).containsOnly(PageClass.CATCH_UP);
+
+    pushRecords("online", 20);
+    assertThat(pullPages()).containsOnly(PageClass.LIVE);
+  }
+
+  @Test
+  void largeGainsEndTheAdvantageOfAPullWithoutChanges() {
+    for (int index = 0; index < 8; index++) {
+      Operation chart =
+          Operation.create(
+              "chart", Edit.createTextField("note", "x".repeat(2 * Limits.MIN_PAGE_BYTES)));
+      scenario.awaitResult(
+          scenario.administrator.importPatient(
+              "gained-" + index, List.of("north"), Operations.of(chart)));
+    }
+
+    assertThat(pullPages()).startsWith(PageClass.LIVE).endsWith(PageClass.CATCH_UP).isSorted();
+  }
+
+  private void pushRecords(String prefix, int count) {
+    IntStream.range(0, count)
+        .mapToObj(index -> scenario.pushRecord(scenario.leader, "p1", prefix + index))
+        .toList()
+        .forEach(scenario::awaitResult);
+  }
+
+  private List<PageClass> pullPages() {
+    scenario.awaitResult(
+        reader
+            .startPull(
+                scenario.leader, Limits.MIN_PAGE_BYTES, SyncService.PageEncoding.BINARY, false)
+            .end());
+    return reader.takePageClasses();
+  }
+}
