@@ -36,6 +36,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -173,8 +174,11 @@ public final class Node implements AutoCloseable {
     DataPlaneConfig dataConfig =
         DataPlaneConfig.createDefault(memory)
             .withLimits(config.limits().getQuotas(), monitor::findShortage, monitor::findDiskSpace)
-            .withIdleFolds(config.threads().idleFolds())
-            .withRetentionMillis(TimeUnit.HOURS.toMillis(config.cluster().retentionHours()));
+            .withMaintenance(
+                new DataPlaneConfig.Maintenance(
+                    Duration.ofHours(config.cluster().retentionHours()),
+                    Duration.ofMinutes(config.cluster().sweepDelayMinutes()),
+                    config.threads().idleFolds()));
     CloneMarker cloneMarker = new CloneMarker(config.dataDirectory());
     ScheduledExecutorService markerExecutor =
         Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("copy-marker", true));

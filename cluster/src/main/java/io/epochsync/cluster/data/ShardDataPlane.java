@@ -338,7 +338,7 @@ final class ShardDataPlane implements DataPlane {
     new StateWarmer(loop, host, view, replicas, router, caches, bulkLoad).schedule();
     cacheWarmer.schedule();
     new BlockMerger(loop, host, replicas, bulkLoad, decisions).schedule();
-    if (config.foldsWhenIdle()) {
+    if (config.maintenance().foldsWhenIdle()) {
       new FoldScheduler(loop, host, config, replicas, bulkLoad, decisions).schedule();
     }
     new MemoryMonitor(
@@ -512,7 +512,8 @@ final class ShardDataPlane implements DataPlane {
               view,
               router,
               replica.getState().getDirectory().getPurgeLedger(),
-              leader.commands));
+              leader.commands,
+              config.maintenance().sweepDelay()));
     }
     return leader;
   }

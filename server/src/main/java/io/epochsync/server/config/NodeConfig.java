@@ -143,6 +143,7 @@ public record NodeConfig(
       int loadWindowSeconds,
       int transferMegabytesPerSecond,
       int retentionHours,
+      int sweepDelayMinutes,
       @Nullable String restoreName,
       @Nullable String restoreDataId) {
     public Cluster {
@@ -157,6 +158,7 @@ public record NodeConfig(
       requireAtLeast("cluster.loadWindowSeconds", loadWindowSeconds, 5);
       requireAtLeast("cluster.transferMegabytesPerSecond", transferMegabytesPerSecond, 1);
       requireAtLeast("cluster.retentionHours", retentionHours, 1);
+      requireRange("cluster.sweepDelayMinutes", sweepDelayMinutes, 0, 24 * 60);
       if (restoreDataId != null && !restoreDataId.matches("(?!0{16})[0-7][0-9a-f]{15}")) {
         throw new ConfigException(
             "cluster.restoreDataId is "

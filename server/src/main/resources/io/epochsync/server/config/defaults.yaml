@@ -9,6 +9,7 @@ cluster:
   loadWindowSeconds: 1800
   transferMegabytesPerSecond: 100
   retentionHours: 336
+  sweepDelayMinutes: 15
 auth:
   audience: epochsync
   adminAudience: []

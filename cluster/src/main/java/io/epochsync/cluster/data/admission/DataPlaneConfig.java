@@ -13,15 +13,12 @@ import java.util.function.Supplier;
  *
  * @param leaseMillis the length of a serving lease, which must be the same on every node
  * @param requestTimeoutMillis how long a request is retried inside the cluster
- * @param retentionMillis how long feeds keep their changes
- * @param foldsWhenIdle whether spare CPU time keeps images recent enough for resyncs
  * @param shortage returns the resource that the node lacks, if any; it must not block
  */
 public record DataPlaneConfig(
     long leaseMillis,
     long requestTimeoutMillis,
-    long retentionMillis,
-    boolean foldsWhenIdle,
+    Maintenance maintenance,
     MemoryPool memory,
     ContentSizes contentSizes,
     Quotas quotas,
@@ -32,13 +29,24 @@ public record DataPlaneConfig(
     public static final Quotas DEFAULT = new Quotas(10_000, 50_000);
   }
 
+  /**
+   * When background work runs.
+   *
+   * @param retention how long feeds keep their changes
+   * @param sweepDelay purges within this time share one automatic sweep
+   * @param foldsWhenIdle whether spare CPU time keeps images recent enough for resyncs
+   */
+  public record Maintenance(Duration retention, Duration sweepDelay, boolean foldsWhenIdle) {
+    static final Maintenance DEFAULT =
+        new Maintenance(Duration.ofDays(14), Duration.ofMinutes(15), true);
+  }
+
   /** Returns the settings for production. */
   public static DataPlaneConfig createDefault(MemoryPool memory) {
     return new DataPlaneConfig(
         1_500,
         8_000,
-        Duration.ofDays(14).toMillis(),
-        /* foldsWhenIdle= */ true,
+        Maintenance.DEFAULT,
         memory,
         ContentSizes.DEFAULT,
         Quotas.DEFAULT,
@@ -51,8 +59,7 @@ public record DataPlaneConfig(
     return new DataPlaneConfig(
         leaseMillis,
         requestTimeoutMillis,
-        retentionMillis,
-        foldsWhenIdle,
+        maintenance,
         memory.createSlice(shardCount),
         contentSizes,
         quotas,
@@ -60,25 +67,11 @@ public record DataPlaneConfig(
         disk);
   }
 
-  public DataPlaneConfig withRetentionMillis(long millis) {
+  public DataPlaneConfig withMaintenance(Maintenance newMaintenance) {
     return new DataPlaneConfig(
         leaseMillis,
         requestTimeoutMillis,
-        millis,
-        foldsWhenIdle,
-        memory,
-        contentSizes,
-        quotas,
-        shortage,
-        disk);
-  }
-
-  public DataPlaneConfig withIdleFolds(boolean isEnabled) {
-    return new DataPlaneConfig(
-        leaseMillis,
-        requestTimeoutMillis,
-        retentionMillis,
-        isEnabled,
+        newMaintenance,
         memory,
         contentSizes,
         quotas,
@@ -88,15 +81,7 @@ public record DataPlaneConfig(
 
   public DataPlaneConfig withContentSizes(ContentSizes sizes) {
     return new DataPlaneConfig(
-        leaseMillis,
-        requestTimeoutMillis,
-        retentionMillis,
-        foldsWhenIdle,
-        memory,
-        sizes,
-        quotas,
-        shortage,
-        disk);
+        leaseMillis, requestTimeoutMillis, maintenance, memory, sizes, quotas, shortage, disk);
   }
 
   public DataPlaneConfig withLimits(
@@ -106,8 +91,7 @@ public record DataPlaneConfig(
     return new DataPlaneConfig(
         leaseMillis,
         requestTimeoutMillis,
-        retentionMillis,
-        foldsWhenIdle,
+        maintenance,
         memory,
         contentSizes,
         newQuotas,

@@ -21,6 +21,7 @@ import io.epochsync.core.directory.Purge;
 import io.epochsync.core.directory.PurgeLedger;
 import io.epochsync.core.model.FeatureLevel;
 import io.epochsync.core.model.TeamRef;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -50,9 +51,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class SweepCoordinator implements LeaderTask {
   public static final int PARTITION = 0;
-
-  /** Purges within this time share one sweep. */
-  static final long SWEEP_DELAY_MILLIS = 15 * 60_000;
 
   public static final PartitionCall<PartitionCall.Empty, PartitionCall.Empty> REQUEST_SWEEP =
       PartitionCall.create(
@@ -91,6 +89,7 @@ public final class SweepCoordinator implements LeaderTask {
   private final PartitionRouter router;
   private final PurgeLedger ledger;
   private final CommandQueue commands;
+  private final Duration sweepDelay;
   private final Retrier retrier;
   private final long[] erasedPurgeCounts;
 
@@ -137,13 +136,15 @@ public final class SweepCoordinator implements LeaderTask {
       ClusterView view,
       PartitionRouter router,
       PurgeLedger ledger,
-      CommandQueue commands) {
+      CommandQueue commands,
+      Duration sweepDelay) {
     this.loop = loop;
     this.rpc = rpc;
     this.view = view;
     this.router = router;
     this.ledger = ledger;
     this.commands = commands;
+    this.sweepDelay = sweepDelay;
     statusChecks =
         new RequestBatcher(
             loop,
@@ -329,7 +330,7 @@ public final class SweepCoordinator implements LeaderTask {
     Long fencedMillis = backlog.oldestFencedMillis();
     return (backlog.isSweeping() && sweep == null)
         || (fencedMillis != null
-            && Math.abs(loop.getWallMillis() - fencedMillis) >= SWEEP_DELAY_MILLIS);
+            && Math.abs(loop.getWallMillis() - fencedMillis) >= sweepDelay.toMillis());
   }
 
   private CompletableFuture<Void> startRequestedSweep() {

@@ -48,7 +48,7 @@ public final class Retention {
     loop.schedule(
         INTERVAL_MILLIS,
         () -> {
-          long beforeMillis = loop.getWallMillis() - config.retentionMillis();
+          long beforeMillis = loop.getWallMillis() - config.maintenance().retention().toMillis();
           List<PartitionReplica> leaders =
               replicas.values().stream().filter(PartitionReplica::isLeader).toList();
           Futures.onComplete(
