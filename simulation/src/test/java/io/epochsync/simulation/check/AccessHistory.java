@@ -123,6 +123,11 @@ public final class AccessHistory {
         && hasCommonTeam(author, patient, period -> period.isPossibleSince(time));
   }
 
+  /** Returns whether {@code team} may have had {@code patient} at any moment since {@code time}. */
+  public boolean hasPossibleAssignment(String team, String patient, long time) {
+    return getPeriod(team, patient).isPossibleSince(time);
+  }
+
   boolean isTruncationStarted() {
     return isTruncationStarted;
   }

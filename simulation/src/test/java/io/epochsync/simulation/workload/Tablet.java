@@ -53,8 +53,8 @@ public final class Tablet implements SyncListener {
   private final Set<String> deliveredPatients = new TreeSet<>();
   private final List<Event> notices = new ArrayList<>();
 
-  /** The patients of the removals while the client was following, in the order of the notices. */
-  private final List<String> followedRemovals = new ArrayList<>();
+  /** The removals while the client was following, in the order of the notices. */
+  private final List<Removal> followedRemovals = new ArrayList<>();
 
   private final double holdProbability;
   private SyncClient client;
@@ -65,6 +65,9 @@ public final class Tablet implements SyncListener {
 
   /** The number of {@link #followedRemovals} that the client made before its latest sync ended. */
   private int removalCountAtSyncEnd;
+
+  /** {@code patient} is null if the whole {@code team} was removed. */
+  private record Removal(String team, String patient) {}
 
   public Tablet(SimulatedCluster cluster, Author author, int maxPageBytes) {
     this.cluster = cluster;
@@ -174,10 +177,13 @@ public final class Tablet implements SyncListener {
               cluster.getWallMillis() - startWallMillis > config.maxOfflineDuration().toMillis();
           // A stream can remove the newest copy between the end of the sync and this call.
           // The patient is then hidden until its other copy reaches that version.
-          List<String> laterRemovals =
+          List<Removal> laterRemovals =
               followedRemovals.subList(removalCountAtCompletion, followedRemovals.size());
           for (String patient : checkers.writes().listPatients()) {
-            checkPatient(patient, startTime, mayHideTeams || laterRemovals.contains(patient));
+            boolean isCopyRemoved =
+                laterRemovals.stream()
+                    .anyMatch(removal -> removesCopy(removal, patient, startTime));
+            checkPatient(patient, startTime, mayHideTeams || isCopyRemoved);
           }
           result.complete(null);
         },
@@ -242,7 +248,9 @@ public final class Tablet implements SyncListener {
   public void onNotice(String team, Event notice) {
     notices.add(notice);
     if (isFollowing && notice instanceof Event.RemovePatient removal) {
-      followedRemovals.add(removal.patient());
+      followedRemovals.add(new Removal(team, removal.patient()));
+    } else if (isFollowing && notice instanceof Event.RemoveTeam) {
+      followedRemovals.add(new Removal(team, null));
     }
   }
 
@@ -321,6 +329,15 @@ public final class Tablet implements SyncListener {
             author,
             write,
             hasAccess);
+  }
+
+  /**
+   * Returns whether {@code removal} can delete a copy that the sync from {@code startTime} left.
+   */
+  private boolean removesCopy(Removal removal, String patient, long startTime) {
+    return removal.patient == null
+        ? checkers.access().hasPossibleAssignment(removal.team, patient, startTime)
+        : removal.patient.equals(patient);
   }
 
   private void checkPatient(String patient, long startTime, boolean mayBeHidden) {
