@@ -7,10 +7,10 @@ from restorable_cluster import RestorableCluster
 
 PATH = "/v1/admin/patients/p1/teams"
 VERSIONED_ASSIGNMENT = {"teams": ["north"], "sourceVersion": 5}
+SHARED_ASSIGNMENT = {"teams": ["north", "south"], "sourceVersion": 5}
 
 
-def check_repeat(first_source_version):
-    bodies = [{"teams": ["south"], "sourceVersion": first_source_version}, VERSIONED_ASSIGNMENT]
+def check_repeat(*bodies):
     with RestorableCluster() as first:
         first.create_teams(["north", "south"], "nurse")
         for body in bodies:
@@ -25,13 +25,20 @@ def check_repeat(first_source_version):
             teams = second.call_admin("GET", "patients/p1")["teams"]
             assert_equal((statuses, teams), (expected_statuses, expected_teams), f"outcome of {json.dumps(calls)}")
 
-        assert_outcome(bodies, [200, 200], ["north"])
+        assert_outcome(bodies, [200] * len(bodies), ["north"])
         assert_outcome([{"teams": ["south"]}, VERSIONED_ASSIGNMENT], [200, 409], ["south"])
 
 
 run_scenarios(
     {
-        "both assignments have sourceVersion": lambda: check_repeat(4),
-        "only the second assignment has sourceVersion": lambda: check_repeat(None),
+        "both assignments have sourceVersion": lambda: check_repeat(
+            {"teams": ["south"], "sourceVersion": 4}, VERSIONED_ASSIGNMENT
+        ),
+        "only the second assignment has sourceVersion": lambda: check_repeat(
+            {"teams": ["south"]}, VERSIONED_ASSIGNMENT
+        ),
+        "a grant, its revoke and its duplicate share a sourceVersion": lambda: check_repeat(
+            {"teams": ["south"]}, SHARED_ASSIGNMENT, VERSIONED_ASSIGNMENT, SHARED_ASSIGNMENT
+        ),
     }
 )

@@ -75,3 +75,29 @@ it('serves reads during an erasure, and confirms the removal in the same sync', 
   );
   assert.deepEqual(requests.at(-1), ['removed', false, false]);
 });
+
+it('finishes the erasure of a large store before wipe resolves', async (context) => {
+  const { path, client } = await openLargeStore(context);
+  await client.sync();
+  assert.equal(hasText(path, '<p7>'), true);
+
+  await client.wipe();
+
+  assert.equal(hasText(path, '<p7>'), false);
+});
+
+it('finishes a running erasure before close resolves', async (context) => {
+  const { path, store, handlers, client } = await openLargeStore(context);
+  await client.sync();
+  handlers.pull = () =>
+    createPageResponse(encodePage({ cursor: 'removed', removedPatients: ['p7'] }));
+  const change = new Promise((resolve) => client.addListener('change', resolve));
+  const syncFailure = assert.rejects(client.sync());
+  await change;
+  assert.equal(store.isErasureComplete(), false);
+
+  await client.close();
+
+  assert.deepEqual([store.isErasureComplete(), hasText(path, '<p7>')], [true, false]);
+  await syncFailure;
+});

@@ -10,12 +10,16 @@ import { decodePush } from '../support/push-json.js';
 export const ALL_CALLS = ['teams', 'pull', 'push', 'status'];
 const FORWARDED_HEADERS = /^(accept|authorization|content-type|epochsync-.*)$/;
 
+const isRestored = (headers) => (headers.get('epochsync-history') ?? '0') !== '0';
+
 /**
  * The network of one tablet. It blocks calls, loses responses, and records what the server answered
  * to each push. A blocked call gets 401 once the others are idle, which ends a sync without a timeout.
  */
 export class Proxy {
   hasShownRestore = false;
+  /** The writes that a status call has not known since a restore, which shows their loss without the header. */
+  unknownKeys = new Set();
   #server = createServer((request, response) => this.#handleRequest(request, response));
   #faults = { blockedCalls: ALL_CALLS };
   #blockedResponses = [];
@@ -109,6 +113,11 @@ export class Proxy {
       this.#faults = { ...this.#faults, blockedCalls: [...this.#faults.blockedCalls, 'push'] };
       response.destroy();
     } else {
+      if (call === 'status' && status === 200 && isRestored(headers)) {
+        JSON.parse(content)
+          .results.filter((result) => result.status === 'unknown' && !result.mayHaveExpired)
+          .forEach(({ key }) => this.unknownKeys.add(key));
+      }
       // The client must not learn the nodes' own URLs.
       const text = call === 'teams' && String(content).replace(/http:[^"]+/g, this.url);
       response.writeHead(status, this.#selectHeaders(call, headers)).end(text || content);
@@ -116,9 +125,8 @@ export class Proxy {
   }
 
   #selectHeaders(call, headers) {
-    // Without the header, only a pull shows that an applied write is lost.
-    this.hasShownRestore ||=
-      (headers.get('epochsync-history') ?? '0') !== '0' && (!this.#hidesHistory || call === 'pull');
+    // Without the header, only a pull shows the loss of all applied writes.
+    this.hasShownRestore ||= isRestored(headers) && (!this.#hidesHistory || call === 'pull');
     return Object.fromEntries(
       [...headers].filter(
         ([name]) =>

@@ -142,6 +142,7 @@ export class Tablet {
         write.awaitsReplay &&
         !write.outcome &&
         !this.proxy.hasShownRestore &&
+        !(write.lostOutcome === 'applied' && this.proxy.unknownKeys.has(write.key)) &&
         !listedWrites.some(({ key, status }) => key === write.key && status === 'queued');
       write.hasLeftTablet = true;
     }

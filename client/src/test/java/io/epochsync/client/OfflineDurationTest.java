@@ -2,7 +2,6 @@ package io.epochsync.client;
 
 import static io.epochsync.client.Pages.createPage;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.tuple;
 
 import io.epochsync.client.store.Storage;
 import io.epochsync.protocol.Operation;
@@ -172,6 +171,8 @@ final class OfflineDurationTest extends ScriptedClientTest {
 
   @Test
   void storesExpiryOfTeamWithoutWaitingForPeriodicCheck() {
+    long syncedMillis = storage.load().teams().get(0).syncedMillis();
+    assertThat(syncedMillis).isPositive();
     scheduler.shiftWallClock(8 * DAY_MILLIS);
     assertThat(client.listTeams()).isEmpty();
 
@@ -180,8 +181,7 @@ final class OfflineDurationTest extends ScriptedClientTest {
     // The marker would hide every team after a kill.
     assertThat(storage.hasMarker(Storage.Marker.UNSAVED_REMOVALS)).isFalse();
     assertThat(storage.load().teams())
-        .extracting(Storage.TeamRow::team, Storage.TeamRow::cursor, Storage.TeamRow::lastSyncMillis)
-        .containsExactly(tuple("north", "c1", 0L));
+        .containsExactly(new Storage.TeamRow("north", "c1", 0, syncedMillis));
   }
 
   private void admitPatient() {
