@@ -27,7 +27,7 @@ export interface PatientView {
   readonly records: Records;
   /**
    * The view has every write that was acknowledged before this time on the device's clock. It is
-   * undefined until a pull has made the patient or one of its teams current.
+   * undefined until a pull has made the shown copy or its team current.
    */
   readonly syncedAt: Date | undefined;
 }
@@ -91,7 +91,7 @@ export class PatientViews {
       isExact: version >= throughVersion,
       pendingMutationCount,
       records,
-      syncedAt: findSyncTime(patient, teams),
+      syncedAt: source && getSyncTime(patient, this.replica.teams.get(source.team)),
     };
   }
 
@@ -216,9 +216,11 @@ export class PatientViews {
   }
 }
 
-function findSyncTime(patient: string, teams: readonly TeamReplica[]): Date | undefined {
-  const times = teams
-    .filter(({ copy }) => copy.has(patient))
-    .flatMap((team) => team.syncedMillisByPatient.get(patient) ?? team.header.syncedMillis ?? []);
-  return times.length > 0 ? new Date(Math.max(...times)) : undefined;
+/**
+ * Returns the sync time of the copy of `patient` in `team`. That of another team does not apply:
+ * after a restore, its copy can have other data at a lower or equal version.
+ */
+function getSyncTime(patient: string, team: TeamReplica | undefined): Date | undefined {
+  const syncedMillis = team?.syncedMillisByPatient.get(patient) ?? team?.header.syncedMillis;
+  return syncedMillis === undefined ? undefined : new Date(syncedMillis);
 }

@@ -164,13 +164,8 @@ final class PatientReader {
         copy == null || copy.isExact(),
         overlay.getQueuedWriteCount(),
         records.toJsonValues(),
-        copy == null
-            ? null
-            : toInstant(
-                teams.stream()
-                    .mapToLong(team -> context.store.getSyncedMillis(team, patient))
-                    .max()
-                    .orElse(0)));
+        // After a restore, another team's copy can have other data at a lower or equal version.
+        copy == null ? null : toInstant(context.store.getSyncedMillis(copy.getTeam(), patient)));
   }
 
   TeamStatus readTeamStatus(String team) {

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param queuedWriteCount the number of local edits that the server has not answered
  * @param records the JSON text of each value by record ID and field name
  * @param syncedAt the view has every write that was acknowledged before this time on the device's
- *     clock. It is null until a pull has made the patient or one of its teams current.
+ *     clock. It is null until a pull has made the shown copy or its team current.
  */
 public record PatientView(
     String patient,
