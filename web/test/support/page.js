@@ -21,7 +21,8 @@ export async function openPage(url, viewport) {
     }
   });
   page.on('request', (request) => {
-    if (request.url().includes('/v1/admin/') && request.method() !== 'GET') {
+    // While a test adds or removes a route, a CORS preflight can be reported too.
+    if (request.url().includes('/v1/admin/') && !['GET', 'OPTIONS'].includes(request.method())) {
       changes.push(request);
     }
   });
@@ -58,7 +59,11 @@ export function assertIdempotencyHeaders(changes) {
   assert.notEqual(changes.length, 0);
   for (const request of changes) {
     const headers = request.headers();
-    assert.match(headers['idempotency-key'], /^[\da-f-]{36}$/);
+    assert.match(
+      headers['idempotency-key'],
+      /^[\da-f-]{36}$/,
+      `${request.method()} ${request.url()}`,
+    );
     assert.match(headers['request-expires'], /^\d{4}-.*Z$/);
   }
 }
