@@ -122,9 +122,11 @@ final class JavaClientIT {
     syncClients(first, second, first);
     assertThat(readRecords(first).get("chart"))
         .isEqualTo(Map.of("dose", "1.00", "pulse", "72", "weight", "80", "alert", "null"));
-    // The rest of a ViewVersion identifies its store's cursor and writes.
+    // The rest of a ViewVersion identifies its store's cursor and writes. Each store has its own
+    // sync time.
     assertThat(second.getPatient(patient).orElseThrow())
         .usingRecursiveComparison()
+        .ignoringFields("syncedAt")
         .withEqualsForType(
             (actual, expected) -> actual.getNumber() == expected.getNumber(), ViewVersion.class)
         .isEqualTo(first.getPatient(patient).orElseThrow());

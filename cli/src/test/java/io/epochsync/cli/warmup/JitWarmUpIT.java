@@ -41,7 +41,9 @@ final class JitWarmUpIT {
       assertThat(cluster.getLogFile(0))
           .content()
           .containsPattern("the warm-up has ended after \\d+ s and [1-9]\\d{3} simulated tablets")
-          .doesNotContain("Node 1", "node 1", "WARN", "ERROR");
+          .doesNotContain("Node 1", "node 1", "ERROR")
+          // A slow start warns by itself, and the warm-up begins only after it.
+          .doesNotContainPattern("(?s)Node 0 is ready.*WARN");
       MetricsSample metrics = fetchMetrics(cluster);
       assertThat(metrics.sumSeries("epochsync_mutations_total")).isZero();
       assertThat(metrics.sumSeries("epochsync_pull_bytes_total")).isZero();
