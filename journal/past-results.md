@@ -141,3 +141,73 @@ access. [The journal](peers.md) has the profiles of the misses.
 
 On a busy machine, it had 10.1 million changes after a wave (7.4 times PostgreSQL), 7,410 single writes (1.2 times) and 17,900 queued writes per CPU-second.
 Its slowest unrelated writes took 1,126 ms in `held_count` and 1,044 ms in `patient_teams`.
+
+## Separate machines, release 0.3.0
+
+Each column is one run with zero violations. A quarter has 3 servers, 16 partitions and 5 generators, so each server has the same data and load.
+Its storm directly follows the loading.
+
+| | Target | Full size, `f8533d50`, after a restart | Quarter, `19d20936` | Quarter, `784facdc` |
+| --- | --- | --- | --- | --- |
+| Catch-up p50, s | | 15.6 | 11.1 | 11.0 |
+| Catch-up p99, s | 25 | **26.5** | 20.6 | 17.5 |
+| Catch-up maximum, s | 40 | **54** | **48** | 32 |
+| p99 of the push step; the pull step, s | | | 9.3; 11.5 | 10.5; 7.9 |
+| Live write p99, ms | 500 | | 337 | 248 |
+| Revoke p99, ms | 750 | **1,600** | **934** | 658 |
+| Purge p99, ms | 750 | | **1,471** | 710 |
+| Server CPU until the last tablet is current, s | | | 300 | 221 |
+
+In the first quarter, the hypervisor took 1 to 1.8 cores of one server.
+The full size has no checked run on a later commit, nor one directly after loading. [Two unchecked ones](full-caches.md#full-size-runs-before-these-changes) took about 35 and 43 s.
+One slow server [can set the tail](team-order.md): readers move away from it, but its pushes do not.
+First and expired syncs yield to ordinary catch-ups, and set the maximum.
+
+| Failure, one run each | Target | Measured |
+| --- | --- | --- |
+| Full size, [one machine cut off](silent-failures.md#runs) at the peak: catch-up p99; revoke p99, s | 35; 5 | **44.8; 6.7** |
+| Quarter, rolling restart under the live load: duration, s | | 62 |
+| The same: live write p99 in the worst 5 s, ms | | 9,822 |
+| Quarter, `kill -9` under the live load until the node logs that it is ready; until a probe sees that, s | 15 | **18; 27** |
+
+The rolling restart misses its write p99 of 150 ms by far. While the last of three servers restarts, two cold processes lead all partitions.
+
+### Method
+
+The servers have 64 partitions, default settings and `-Xms6g -Xmx6g -XX:+AlwaysPreTouch`. The [benchmark](../docs/benchmark.md) runs on 20 other
+machines with `--set duration_seconds=60`. It loads the data in about 12 minutes. The full-size storm (seed 903) starts a few minutes after the servers have restarted on a
+saved copy. Its build postpones the automatic sweep, for which the disks have no room beside that copy. The quarters are unchanged builds, with seeds 906 and 907.
+
+Each machine has 4 AMD EPYC virtual cores and 16 GiB. Traffic passes through a user-space tunnel that uses the
+machine's own cores, and speeds can differ by a factor of two between machines. In a storm, the server process gets
+about 2.2 of 4 cores; the tunnel, the kernel and the hypervisor take about 1.5. The generators' event loops lag by
+under 30 ms at p99, which the catch-up times include.
+
+On 12 machines of this type, nginx 1.22 sends 5.9 GB/s of static 1 MiB files over TLS 1.3 (wrk, 10 s, one receiver per server).
+
+## One machine, release 0.3.0
+
+5,000 tablets push 551,000 queued writes and receive 177 million changes (4.8 GB), under 3,125 live writes/s.
+
+```sh
+bin/epochsync bench workloads/shift-change.yaml --scale 0.125 --tls --server-cores 2 \
+  --server-memory-gib 4 --set duration_seconds=20
+```
+
+The table is one run of `8bcf7ef6` with zero violations, with a profiler, on a machine that was busy with other jobs. The generator had 6 cores.
+
+| | Required | Goal | Measured |
+| --- | --- | --- | --- |
+| Catch-up p99, s | 10 | 5 | 9.9 |
+| Catch-up p50 and maximum, s | | | 5.6, 19.4 |
+| Live write p99, ms | 100 | 25 | **148** |
+| Revoke p99, ms | 1,000 | 300 | 246 |
+| Purge p99, ms | 1,000 | 300 | 265 |
+| Reassignment p99, ms | | | 471 |
+| Queued writes/s | | | 55,000 |
+| Server CPU until the last tablet is current, s | | | 112 |
+| Peak resident memory of a server, GiB | 4 | | 3.93 |
+| Disk of a server after the run, GB | 6 | 4 | **7.0** |
+
+First and expired syncs yield to ordinary catch-ups, so they set the maximum. A storm has only about ten revokes and ten purges, so their
+p99 is their maximum.
