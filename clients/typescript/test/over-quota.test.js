@@ -7,6 +7,7 @@ import { openSqliteStore } from '@epochsync/client/sqlite';
 import { createEdit } from './support/cluster.js';
 import { createTemporaryDirectory, readFixture } from './support/files.js';
 import { getReleasedFile } from './support/released-content.js';
+import { freezeUptime } from './support/released-store.js';
 import { createPageResponse, decodeBase64, encodePage } from './support/responses.js';
 import {
   createRemovalResponse,
@@ -44,7 +45,7 @@ async function removePatientOverQuota(context, isOverQuota, handlers = {}) {
 async function openReleasedStore() {
   const path = join(createTemporaryDirectory(), 'store.db');
   copyFileSync(getReleasedFile('0.4.0', 'sqlite.db'), path);
-  return { store: await openSqliteStore(path), path };
+  return { store: freezeUptime(await openSqliteStore(path)), path };
 }
 
 /** Answers as a server whose restore has lost the removal of `PATIENT`. */
@@ -126,7 +127,7 @@ it('undoes a lost removal in a store of release 0.4.0, which has no hashes', asy
 
   const restartedStore = await openSqliteStore(path);
   assert.equal(await hasFirstSegment(restartedStore), false);
-  const options = { store: restartedStore, ...RELEASED_OPTIONS };
+  const options = { store: freezeUptime(restartedStore), ...RELEASED_OPTIONS };
   const restartedClient = await openClient(context, { pull: pullAfterRestore }, options);
   await restartedClient.sync();
 

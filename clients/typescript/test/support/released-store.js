@@ -21,6 +21,15 @@ export function restoreIndexedDb(name, { version, tables }) {
   });
 }
 
+/**
+ * Sets the uptime of `store`, if it has one, to that which the released stores have saved. With the
+ * host's uptime, the fixed wall clock would look set back, and the client would hide the patients.
+ */
+export function freezeUptime(store) {
+  store.readBootTime &&= () => ({ bootId: '', uptimeMillis: 0 });
+  return store;
+}
+
 /** Returns what a client reads from `store`, and what its first sync sends. */
 export async function inspectStore(store) {
   const requests = { teams: [], pull: [], push: [], status: [] };
@@ -36,7 +45,7 @@ export async function inspectStore(store) {
     baseUrls: ['http://127.0.0.1'],
     getToken: () => createUnsignedToken(),
     getNowMillis: () => Date.UTC(2027, 0, 1),
-    store,
+    store: freezeUptime(store),
     fetch: convertPushes(async (url, request) => {
       const [name, body] = [url.split('/').at(-1), JSON.parse(request.body)];
       if (!request.headers.Authorization) {
