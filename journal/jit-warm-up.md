@@ -87,6 +87,6 @@ The first run had one violation, a catch-up beyond the timeout of 100 s that was
 
 - Tokens are signed with a shared secret, so the verification of a JWKS key is compiled only by real tablets. JSON pulls and following tablets are not in the workload either.
 - The servers' peak resident memory was 2,440 to 2,640 MiB with the warm-up, against 2,090 to 2,270 without. Directly after one warm-up, `System.trim_native_heap` returned 126 MiB and a collection
-  about 160 more. Neither is done automatically.
+  about 160 more. The node now trims after its warm-up, which returned 66 of 1,004 MiB in one run with a heap of 700 MiB. It does not collect, because a loaded node's heap reaches its limit anyway.
 - The last run's live write p99 was 5 s, against 0.1 to 0.2 s in the others. Its generator's live loops lagged by 1.8 s, and the compilers used at most 0.3 cores, but the run was not repeated.
 - The generator takes about as much CPU time as the private nodes. Its profile is flat, with a quarter in TLS.

@@ -4,6 +4,7 @@ import io.epochsync.consensus.runtime.WarmUpThreads;
 import io.epochsync.server.Node;
 import io.epochsync.server.config.NodeConfig;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
@@ -12,6 +13,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import javax.management.JMException;
+import javax.management.ObjectName;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -77,6 +80,7 @@ public final class JitWarmUp implements AutoCloseable {
       for (int count = 0; count < MAX_INTERRUPTION_COUNT && awaitCalm(); count++) {
         try {
           runRounds();
+          trimNativeHeap();
           LOGGER.info(
               "the warm-up has ended after {} s and {} simulated tablets",
               TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - startNanos),
@@ -86,7 +90,7 @@ public final class JitWarmUp implements AutoCloseable {
           LOGGER.info("the warm-up is interrupted, because the node is busy or not ready");
         }
       }
-    } catch (IOException | GeneralSecurityException | RuntimeException error) {
+    } catch (IOException | GeneralSecurityException | JMException | RuntimeException error) {
       Throwable cause = error instanceof CompletionException ? error.getCause() : error;
       LOGGER.warn(
           "the warm-up has failed, so the first storm is slower: {}", String.valueOf(cause));
@@ -95,6 +99,16 @@ public final class JitWarmUp implements AutoCloseable {
     } finally {
       node.recordWarmUpEnd();
     }
+  }
+
+  /** The C library otherwise keeps the memory of the private stores and of the compilers. */
+  private static void trimNativeHeap() throws JMException {
+    ManagementFactory.getPlatformMBeanServer()
+        .invoke(
+            new ObjectName("com.sun.management:type=DiagnosticCommand"),
+            "systemTrimNativeHeap",
+            null,
+            null);
   }
 
   /** Returns false if a stop was requested. */
