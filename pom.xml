@@ -17,6 +17,7 @@
     <module>protocol</module>
     <module>core</module>
     <module>storage</module>
+    <module>filestore</module>
     <module>consensus</module>
     <module>cluster</module>
     <module>server</module>
@@ -65,6 +66,11 @@
         <groupId>com.github.luben</groupId>
         <artifactId>zstd-jni</artifactId>
         <version>1.5.7-28</version>
+      </dependency>
+      <dependency>
+        <groupId>com.google.crypto.tink</groupId>
+        <artifactId>tink</artifactId>
+        <version>1.24.0</version>
       </dependency>
       <dependency>
         <groupId>org.slf4j</groupId>
@@ -256,6 +262,14 @@
                         <allowedImport>io.epochsync.backup.**</allowedImport>
                         <allowedImport>io.epochsync.protocol.**</allowedImport>
                         <allowedImport>io.epochsync.core.**</allowedImport>
+                        <allowedImport>io.epochsync.filestore.**</allowedImport>
+                      </allowedImports>
+                    </group>
+                    <group>
+                      <basePackage>io.epochsync.filestore.**</basePackage>
+                      <bannedImport>io.epochsync.**</bannedImport>
+                      <allowedImports>
+                        <allowedImport>io.epochsync.filestore.**</allowedImport>
                         <allowedImport>io.epochsync.storage.DurableFiles</allowedImport>
                       </allowedImports>
                     </group>
@@ -286,6 +300,7 @@
                         <allowedImport>io.epochsync.consensus.**</allowedImport>
                         <allowedImport>io.epochsync.cluster.**</allowedImport>
                         <allowedImport>io.epochsync.storage.**</allowedImport>
+                        <allowedImport>io.epochsync.filestore.**</allowedImport>
                       </allowedImports>
                     </group>
                     <group>

@@ -2,11 +2,11 @@ package io.epochsync.backup.writer;
 
 import io.epochsync.backup.archive.Archive;
 import io.epochsync.backup.archive.BackupState;
-import io.epochsync.backup.archive.Tasks;
 import io.epochsync.core.export.ExportRecord;
 import io.epochsync.core.recovery.ClusterManifest;
 import io.epochsync.core.recovery.ExportCursor;
 import io.epochsync.core.recovery.ExportPage;
+import io.epochsync.filestore.Tasks;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.util.List;

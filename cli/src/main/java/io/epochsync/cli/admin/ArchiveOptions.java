@@ -2,8 +2,8 @@ package io.epochsync.cli.admin;
 
 import io.epochsync.backup.archive.Archive;
 import io.epochsync.backup.archive.BackupKey;
-import io.epochsync.backup.archive.FileStore;
 import io.epochsync.cli.TextFiles;
+import io.epochsync.filestore.FileStore;
 import java.io.IOException;
 import java.nio.file.Path;
 import picocli.CommandLine.Option;

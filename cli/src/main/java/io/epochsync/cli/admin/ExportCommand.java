@@ -1,7 +1,7 @@
 package io.epochsync.cli.admin;
 
-import io.epochsync.backup.archive.FileLocks;
 import io.epochsync.cli.Main;
+import io.epochsync.filestore.FileLocks;
 import io.epochsync.storage.DurableFiles;
 import java.io.BufferedOutputStream;
 import java.io.FileDescriptor;

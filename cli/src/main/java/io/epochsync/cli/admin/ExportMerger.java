@@ -2,7 +2,7 @@ package io.epochsync.cli.admin;
 
 import static java.util.Objects.requireNonNull;
 
-import io.epochsync.backup.archive.Tasks;
+import io.epochsync.filestore.Tasks;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.OutputStream;

@@ -1,7 +1,7 @@
 package io.epochsync.simulation.workload;
 
-import io.epochsync.backup.archive.FileStore;
-import io.epochsync.backup.archive.WriterLock;
+import io.epochsync.filestore.FileStore;
+import io.epochsync.filestore.WriterLock;
 import java.nio.file.FileAlreadyExistsException;
 import java.util.List;
 import java.util.Map;

@@ -1,4 +1,4 @@
-package io.epochsync.backup.archive;
+package io.epochsync.filestore;
 
 import java.io.IOException;
 import java.time.Duration;

@@ -1,9 +1,9 @@
-package io.epochsync.backup.archive;
+package io.epochsync.filestore;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.epochsync.backup.archive.FakeS3Server.Failure;
+import io.epochsync.filestore.FakeS3Server.Failure;
 import java.io.IOException;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;

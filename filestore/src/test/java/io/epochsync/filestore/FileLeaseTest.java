@@ -1,4 +1,4 @@
-package io.epochsync.backup.archive;
+package io.epochsync.filestore;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;

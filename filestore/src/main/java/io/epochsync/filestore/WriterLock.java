@@ -1,4 +1,4 @@
-package io.epochsync.backup.archive;
+package io.epochsync.filestore;
 
 import java.io.Closeable;
 import java.io.IOException;
