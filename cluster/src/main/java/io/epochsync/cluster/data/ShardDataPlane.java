@@ -231,9 +231,9 @@ final class ShardDataPlane implements DataPlane {
             nativeMemory,
             memory.getGrantedBytes(MemoryGrant.ROSTERS),
             Math.min(
-                memory.getGrantedBytes(MemoryGrant.CACHE) / 2,
+                memory.getGrantedBytes(MemoryGrant.CACHE) * 2 / 3,
                 memory.getGrantedBytes(MemoryGrant.INDEXES)
-                    * WriteView.TRIMMED_BYTES
+                    * WriteView.MIN_CHARGE_BYTES
                     / WriteView.HEAP_BYTES),
             memory.getGrantedBytes(MemoryGrant.IMAGES));
     backlog =

@@ -14,7 +14,7 @@ public enum MemoryGrant {
   BLOCKS(4),
   /** The pages of rosters, directories and other stored maps. */
   ROSTERS(24),
-  /** The objects of the patient indexes with which leaders decide writes. */
+  /** The objects of the patient indexes with which leaders decide writes, also on followers. */
   INDEXES(7),
   /** Decoded patients. */
   IMAGES(3),

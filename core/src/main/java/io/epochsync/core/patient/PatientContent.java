@@ -269,6 +269,7 @@ public final class PatientContent {
   }
 
   private void captureChanges(Checkpoint checkpoint, PatientCopy copy) {
+    copy.updateView();
     ContentSnapshot snapshot = copy.createSnapshot();
     flushingChain = hasBufferedEntries() ? snapshot.chains().getLast() : null;
     bufferedCount = 0;

@@ -275,8 +275,7 @@ public final class PatientCopy extends PagedValue<PatientCopy.Row> {
 
   /** As {@link #prefetchMembers}, for what appending a decided write reads. */
   public long prefetchForAppend() {
-    return content.getId()
-        + (view == null || view.hasPendingEntries() ? 0 : view.getIndex().getMemoryBytes());
+    return content.getId() + (view != null && view.hasPendingEntries() ? 1 : 0);
   }
 
   /** As {@link #prefetchMembers}, for the index entries of {@code write}. */
@@ -290,11 +289,19 @@ public final class PatientCopy extends PagedValue<PatientCopy.Row> {
 
   /** Returns the view of a home. It can miss; see {@link CachedStore}. */
   public WriteView getView() {
+    updateView();
     if (view == null) {
       storage.store.handleMiss(createViewLoad());
     }
     Objects.requireNonNull(view).markUsed();
     return view;
+  }
+
+  /** Call it before the buffered entries leave memory. */
+  void updateView() {
+    if (view != null) {
+      view.updateIndex();
+    }
   }
 
   /** Drops the view, which must have no pending entry that can still be applied. */
@@ -578,11 +585,16 @@ public final class PatientCopy extends PagedValue<PatientCopy.Row> {
     return createSnapshot().visitEntriesAfter(loadedEntryCount, visitor);
   }
 
-  private @Nullable WriteView installView(PatientIndex index) {
-    if (view == null
-        && catchUp(
+  /** As the other form, for the entries that {@code index} lacks. */
+  boolean catchUp(PatientIndex index) {
+    return index.entryCount == getEntryCount()
+        || catchUp(
             index.entryCount,
-            entry -> index.applyEntry(entry, new HashedEntry(entry, storage.hashes)))) {
+            entry -> index.applyEntry(entry, new HashedEntry(entry, storage.hashes)));
+  }
+
+  private @Nullable WriteView installView(PatientIndex index) {
+    if (view == null && catchUp(index)) {
       view = new WriteView(this, storage, index);
     }
     return view;

@@ -6,13 +6,16 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A home copy as it will be after the writes that this replica has decided. Only a replica that
- * decides writes has views, and it can drop one that has no pending entry. Methods that need the
- * image can miss; see {@link CachedStore}. Owned by the state thread.
+ * A home copy as it will be after the writes that this replica has decided. A view without pending
+ * entries can be dropped. Methods that need the image can miss; see {@link CachedStore}. Owned by
+ * the state thread.
+ *
+ * <p>A follower keeps views so that it can lead without loads. Applying an entry does not update
+ * their indexes, which get the buffered entries before a decision or a flush.
  */
 public final class WriteView extends Cache.Item {
-  /** About the size of a view whose history is too short to be trimmed, and the least charge. */
-  public static final int TRIMMED_BYTES = 2048;
+  /** The least charge, by which a budget in bytes also bounds the heap of the views. */
+  public static final int MIN_CHARGE_BYTES = 3072;
 
   /** The heap that a view needs besides the tables of its index. */
   public static final int HEAP_BYTES = 256;
@@ -126,7 +129,11 @@ public final class WriteView extends Cache.Item {
     if (entry.held() != null) {
       pendingHeldAtMillis = entry.held().heldAtMillis();
     }
-    applyEntry(entry, hashes);
+    index.applyEntry(entry, hashes);
+    if (index.isOnHeap()) {
+      chargeIndex();
+    }
+    updateImages(entry);
   }
 
   /**
@@ -150,27 +157,32 @@ public final class WriteView extends Cache.Item {
 
   /** Follows the copy, which has appended {@code entry}. */
   void followEntry(JournalEntry entry) {
-    if (!hasPendingEntries()) {
-      applyEntry(entry, new HashedEntry(entry, storage.hashes));
-      return;
+    if (hasPendingEntries()) {
+      countHeldWrite(entry, -1);
+      finishPendingEntry(entry.key().hashCode());
+    } else {
+      updateImages(entry);
     }
-    countHeldWrite(entry, -1);
-    finishPendingEntry(entry.key().hashCode());
   }
 
-  /** As {@link #followEntry}. Only a replica that has not decided {@code change} decodes it. */
+  /** As {@link #followEntry}. It decodes {@code change} only for an image that lacks it. */
   void followChange(EncodedChange change) {
     if (hasPendingEntries()) {
       finishPendingEntry(change.keyCode);
-      return;
+    } else if (isLoaded(image) || isLoaded(ledgerImage)) {
+      updateImages(change.decodeEntry());
     }
-    JournalEntry entry = change.decodeEntry();
-    applyEntry(
-        entry,
-        new HashedEntry(
-            storage.hashes.hashText(entry.key()),
-            change.decodeKey().getTimestamp(),
-            new HashedOperations(entry.operations(), storage.hashes)));
+  }
+
+  /** Adds the entries that this replica has applied without deciding them to the index. */
+  void updateIndex() {
+    if (index.entryCount < copy.getEntryCount()) {
+      if (copy.catchUp(index)) {
+        chargeIndex();
+      } else {
+        discard();
+      }
+    }
   }
 
   private void finishPendingEntry(int keyCode) {
@@ -210,11 +222,7 @@ public final class WriteView extends Cache.Item {
     }
   }
 
-  private void applyEntry(JournalEntry entry, HashedEntry hashes) {
-    index.applyEntry(entry, hashes);
-    if (index.isOnHeap()) {
-      chargeIndex();
-    }
+  private void updateImages(JournalEntry entry) {
     if (image != null) {
       image.applyEntry(entry);
     }
@@ -274,7 +282,7 @@ public final class WriteView extends Cache.Item {
   }
 
   private void chargeIndex() {
-    chargeBytes(Math.max(TRIMMED_BYTES, index.getMemoryBytes()));
+    chargeBytes(Math.max(MIN_CHARGE_BYTES, index.getMemoryBytes()));
     if (storage.store.isAttached()) {
       index.moveInto(storage.store.caches.memory());
     }

@@ -66,6 +66,24 @@ final class DecisionTest {
     assertThat(copy.hasView()).isFalse();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void followerWithAViewDecidesWithoutALoad(boolean isFlushed) {
+    TestReplica follower = cluster.createReplica(NORTH.partition());
+    Partition partition = follower.getPartition();
+    WriteView view = partition.findCopy("north", "p1").getView();
+    commitWrite(decideWrite(NURSE, createKey(0), 0));
+    follower.applyLog();
+    if (isFlushed) {
+      follower.writeCheckpoint();
+    }
+
+    Command decided = decideWrite(follower, DOCTOR, createKey(1), 0, new Reservation(quota));
+
+    assertThat(partition.findCopy("north", "p1").getView()).isSameAs(view);
+    assertThat(commitWrite(decided)).isEqualTo(createRefused(Reason.CONFLICT));
+  }
+
   @Test
   void duplicateOfAWriteThatWasNeverProposedIsNotAcknowledged() {
     decideWrite(NURSE, "a", 0);

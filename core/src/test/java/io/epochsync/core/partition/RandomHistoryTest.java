@@ -179,7 +179,13 @@ final class RandomHistoryTest {
               : new Command.Push(
                   team.name(), author, new Authority.AsAdministrator(), List.of(mutation));
       cluster.getLeader(team).trimCaches();
-      command = cluster.getLeader(team).prepareCommand(command, cluster.getTimeMillis());
+      // A follower that decides has views which lag behind its copies, and have passed checkpoints.
+      TestReplica decider =
+          random.nextInt(4) == 0
+              ? followers.get(team.partition()).replica
+              : cluster.getLeader(team);
+      decider.applyLog();
+      command = decider.prepareCommand(command, cluster.getTimeMillis());
       var written = (CommandResult.Written) cluster.commitCommand(team.partition(), command);
       if (written.outcomes().getFirst() instanceof WriteOutcome.Decided(MutationResult result)
           && result.status() == MutationResult.Status.APPLIED) {

@@ -44,9 +44,6 @@ public final class StateWarmer {
   /** Above this part of its budget, a cache has no spare memory. */
   private static final double MAX_SPARE_FRACTION = 0.95;
 
-  /** Successors' views are loaded up to this part, which leaves space for all views to grow. */
-  private static final double MAX_SUCCESSOR_FRACTION = 0.75;
-
   private final EventLoop loop;
   private final RaftHost host;
   private final ClusterView view;
@@ -61,12 +58,11 @@ public final class StateWarmer {
   /** The last admission that was visited. A replica's teams start again when its role changes. */
   private Map<Target, Long> visitedEpochs = new HashMap<>();
 
+  /** In descending order of the claim to memory for views. */
   private enum Role {
-    /** Needs rosters, and the views with which it decides writes. */
     LEADER,
-    /** Leads next. It keeps views in spare memory, so that a failover does not start cold. */
+    /** Wins the election if the leader fails. */
     SUCCESSOR,
-    /** Needs only rosters. */
     FOLLOWER
   }
 
@@ -229,7 +225,7 @@ public final class StateWarmer {
 
   /** Discards the views of one follower, so that no leader's view loses history for them. */
   private boolean discardSpareViews() {
-    PartitionReplica follower = findFollowerWithViews();
+    PartitionReplica follower = findViewsBelow(Role.LEADER);
     if (follower == null) {
       return false;
     }
@@ -238,23 +234,24 @@ public final class StateWarmer {
     return true;
   }
 
-  private @Nullable PartitionReplica findFollowerWithViews() {
+  /**
+   * Returns the replica with the least claim to its views, if that is less than that of {@code
+   * role}.
+   */
+  private @Nullable PartitionReplica findViewsBelow(Role role) {
     return replicas.values().stream()
-        .filter(replica -> !replica.isLeader() && partitionsWithViews.contains(replica.partition))
-        .findFirst()
+        .filter(replica -> partitionsWithViews.contains(replica.partition))
+        .max(Comparator.comparing(this::getRole))
+        .filter(replica -> getRole(replica).compareTo(role) > 0)
         .orElse(null);
   }
 
-  /** In a full cache, a leader's views displace those of followers, and then old history. */
+  /** In a full cache, views displace those of later roles, and a leader's then old history. */
   private boolean hasSpaceForViews(Role role) {
     Cache indexes = caches.indexes();
-    return switch (role) {
-      case LEADER ->
-          indexes.isBelow(MAX_SPARE_FRACTION)
-              || findFollowerWithViews() != null
-              || indexes.getItemCount() < indexes.getBudgetBytes() / WriteView.TRIMMED_BYTES;
-      case SUCCESSOR -> indexes.isBelow(MAX_SUCCESSOR_FRACTION);
-      case FOLLOWER -> false;
-    };
+    return indexes.isBelow(MAX_SPARE_FRACTION)
+        || findViewsBelow(role) != null
+        || (role == Role.LEADER
+            && indexes.getItemCount() < indexes.getBudgetBytes() / WriteView.MIN_CHARGE_BYTES);
   }
 }
