@@ -8,6 +8,8 @@ import {
   MIN_PAGE_BYTES,
 } from './protocol/limits.js';
 import { checkNoMembers } from './protocol/mutation.js';
+import { validateIndexes } from './query/query.js';
+import type { IndexDefinitions } from './query/query.js';
 import { STORE_TIMEOUT_MILLIS } from './store/store.js';
 import type { Store } from './store/store.js';
 
@@ -49,6 +51,8 @@ export interface ClientConfig extends Readonly<typeof DEFAULTS>, TokenClaims {
    */
   readonly user: string | undefined;
   readonly conflictRules: ConflictRules;
+  /** The indexes of `query` and `watchQuery`, by name. They exist only in memory. */
+  readonly indexes: IndexDefinitions;
   /** The client closes the store when it is closed or fails to open. */
   readonly store: Store;
   readonly fetch: (url: string, request: RequestInit) => Promise<Response>;
@@ -67,6 +71,7 @@ export function createConfig(options: ClientOptions): ClientConfig {
     userClaim = 'sub',
     deviceClaim = 'device',
     conflictRules = {},
+    indexes = {},
     store,
     fetch = globalThis.fetch.bind(globalThis),
     getNowMillis = Date.now,
@@ -114,6 +119,7 @@ export function createConfig(options: ClientOptions): ClientConfig {
     userClaim,
     deviceClaim,
     conflictRules: validateConflictRules(conflictRules),
+    indexes: validateIndexes(indexes),
     store,
     fetch,
     getNowMillis,

@@ -89,6 +89,18 @@ export class StoreError extends Error {
   }
 }
 
+/** A query has exceeded a limit. */
+export class QueryError extends Error {
+  override readonly name = 'QueryError';
+
+  constructor(
+    readonly reason: 'index_too_large' | 'too_many_rows',
+    detail: string,
+  ) {
+    super(`${reason}: ${detail}`);
+  }
+}
+
 /** `getToken` threw, timed out or did not return a string. */
 export class TokenError extends Error {
   override readonly name = 'TokenError';

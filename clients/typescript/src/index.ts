@@ -7,6 +7,7 @@ export {
   MalformedDataError,
   NetworkError,
   OwnerUnknownError,
+  QueryError,
   QuotaError,
   StoreError,
   TokenError,
@@ -32,6 +33,9 @@ export type {
   OperationInput,
 } from './protocol/mutation.js';
 export type { Operation, Records } from './protocol/operations.js';
+export type { IndexValue } from './query/index-values.js';
+export type { QueryListener } from './query/query-runner.js';
+export type { IndexDefinition, Query, QueryRow } from './query/query.js';
 export { openIndexedDbStore } from './store/indexeddb-store.js';
 export type { BootTime, Store, WriteBatch } from './store/store.js';
 export type { TeamStatus } from './sync/pull-state.js';

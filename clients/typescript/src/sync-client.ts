@@ -13,6 +13,9 @@ import { WITHDRAWAL_REFUSED } from './local/write-state.js';
 import { checkIdentifier, MAX_PRIORITY_PATIENTS } from './protocol/limits.js';
 import { validateEdit } from './protocol/mutation.js';
 import type { AwaitingWrite, Edit, ValidEdit } from './protocol/mutation.js';
+import { QueryRunner } from './query/query-runner.js';
+import type { QueryListener } from './query/query-runner.js';
+import type { Query, QueryRow } from './query/query.js';
 import { Semaphore } from './semaphore.js';
 import type { TeamStatus } from './sync/pull-state.js';
 import { SyncContext } from './sync/sync-context.js';
@@ -38,6 +41,7 @@ export class SyncClient {
   private readonly listeners = new Listeners();
   private readonly syncMutex = new Semaphore(1);
   private readonly database: LocalDatabase;
+  private readonly queries: QueryRunner;
   private readonly flushTimer: ReturnType<typeof setInterval>;
   private readonly callRunners = new Set<TaskRunner>();
   private context: SyncContext;
@@ -52,6 +56,11 @@ export class SyncClient {
     const policy = { ...config, readBootTime: () => config.store.readBootTime?.() };
     this.database = new LocalDatabase(config.store, policy, this.listeners);
     this.context = new SyncContext(config, this.database, this.listeners);
+    this.queries = new QueryRunner(
+      config.indexes,
+      (action) => this.runAsOwner('read', action),
+      this.listeners,
+    );
     this.flushTimer = setInterval(
       () => {
         this.database.flush().catch((error: unknown) => this.listeners.emit('error', error));
@@ -225,6 +234,20 @@ export class SyncClient {
     return this.runAsOwner('read', (state) => state.readPatient(patient));
   }
 
+  /**
+   * Returns the matching records of the visible patients, with this device's edits, in the order of the
+   * index. It first reads the patients that have changed since the last query, or all after a start.
+   */
+  query(query: Query): Promise<QueryRow[]> {
+    return this.queries.runQuery(query);
+  }
+
+  /** Calls `listener` with the rows of `query`, and again when they change. Returns a function that ends this. */
+  watchQuery(query: Query, listener: QueryListener): () => void {
+    this.checkOpen();
+    return this.queries.startWatch(query, listener);
+  }
+
   /** Returns the queued, held and rejected writes in the order in which they were made. */
   listWrites(): Promise<QueuedMutation[]> {
     return this.runAsOwner('read', (state) => state.listVisibleWrites());
@@ -321,10 +344,12 @@ export class SyncClient {
   async close(): Promise<void> {
     this.isClosed = true;
     clearInterval(this.flushTimer);
+    this.queries.cancelWatches();
     this.callRunners.forEach((runner) => void runner.stop(new ClientClosedError()));
     this.context.tokens.close();
     await Promise.all([this.stopFollowing(), this.syncSession?.stop(new ClientClosedError())]);
     await this.database.close();
+    this.queries.clearIndex();
   }
 
   /** Sends the withdrawal for the replacement `key`. Returns the response if that has rejected it. */

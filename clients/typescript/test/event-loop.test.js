@@ -2,35 +2,20 @@
 import assert from 'node:assert/strict';
 import { it } from 'node:test';
 import { openSqliteStore } from '@epochsync/client/sqlite';
-import { ByteWriter } from '../dist/protocol/bytes.js';
-import { createPageResponse, encodeFrame, encodePage } from './support/responses.js';
+import { createPageResponse, encodePage } from './support/responses.js';
 import { openClient } from './support/scripted-client.js';
 import { createPath, hasText } from './support/sqlite-suite.js';
 
-const [STATE_FRAME, PAGE_END_FRAME] = [1, 3];
 const PATIENT_COUNT = 600;
-
-function encodeState(patient) {
-  const text = Buffer.from(`<${patient}>`.repeat(2000));
-  const structure = new ByteWriter().writeVarint(1).writeVarint(8).writeString('chart');
-  structure.writeString('note').writeVarint(2 * text.length + 1);
-  const records = new ByteWriter()
-    .writeVarint(structure.size)
-    .writeVarint(structure.size + text.length);
-  records.writeRaw(structure.toBytes()).writeRaw(text);
-  const state = new ByteWriter().writeString(patient).writeRaw(Uint8Array.of(1, 1, 1, 1));
-  state.writeVarint(records.size).writeVarint(0).writeRaw(records.toBytes());
-  return Buffer.from(encodeFrame(STATE_FRAME, state));
-}
 
 async function openLargeStore(context) {
   const path = createPath();
   const store = await openSqliteStore(path);
-  const frames = Array.from({ length: PATIENT_COUNT }, (_, index) => encodeState(`p${index}`));
-  frames.push(
-    Buffer.from(encodeFrame(PAGE_END_FRAME, new ByteWriter().writeString('all').writeVarint(0))),
-  );
-  const handlers = { pull: () => createPageResponse(Buffer.concat(frames)) };
+  const states = {};
+  for (let index = 0; index < PATIENT_COUNT; index++) {
+    states[`p${index}`] = { chart: { note: `"${`<p${index}>`.repeat(2000)}"` } };
+  }
+  const handlers = { pull: () => createPageResponse(encodePage({ cursor: 'all', states })) };
   return { path, store, handlers, client: await openClient(context, handlers, { store }) };
 }
 

@@ -4,6 +4,7 @@ import { isTeamResync } from '../protocol/events.js';
 import type { Notice, Page } from '../protocol/events.js';
 import type { ConflictRules } from '../protocol/conflict-rules.js';
 import type { ValidEdit } from '../protocol/mutation.js';
+import type { FieldSelector, Records } from '../protocol/operations.js';
 import { WriteBatch } from '../store/store.js';
 import type { Store } from '../store/store.js';
 import { DeviceRecord } from './device-record.js';
@@ -196,6 +197,26 @@ export class LocalState {
 
   readPatient(patient: string): Promise<PatientView | undefined> {
     return this.views.readPatient(patient, this.listVisibleTeams());
+  }
+
+  readNextPatients(
+    patients: Iterable<string>,
+    selectFields: FieldSelector,
+  ): AsyncGenerator<[string, Records | undefined]> {
+    return this.views.readNextPatients(patients, this.listVisibleTeams(), selectFields);
+  }
+
+  /** Returns the `rows` whose patient has a view, and whose record is not purged. It reads no segment. */
+  filterVisibleRecords<Row extends { patient: string; record: string }>(
+    rows: readonly Row[],
+  ): Row[] {
+    const teams = this.listVisibleTeams();
+    const patients = [...new Set(rows.map(({ patient }) => patient))];
+    const visible = new Set(patients.filter((patient) => this.views.isVisible(patient, teams)));
+    return rows.filter(
+      ({ patient, record }) =>
+        visible.has(patient) && !this.replica.isRecordPurged(patient, record),
+    );
   }
 
   /** Queues `edit`, and returns its key. It must be the only change of its transaction. */

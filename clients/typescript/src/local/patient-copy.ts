@@ -1,7 +1,7 @@
 import { MalformedDataError } from '../errors.js';
 import { ByteReader, ByteWriter } from '../protocol/bytes.js';
 import { applyOperations, EncodedOperations } from '../protocol/operations.js';
-import type { EncodedValue, Records } from '../protocol/operations.js';
+import type { EncodedValue, FieldSelector, Records } from '../protocol/operations.js';
 import type { WriteBatch } from '../store/store.js';
 
 /** What a row costs beyond its bytes. It bounds the number of segments of a small patient. */
@@ -81,14 +81,17 @@ export class PatientCopy {
   }
 
   /** Returns the records, given the rows of `getSegmentKeys`. */
-  decodeRecords(segments: readonly (Uint8Array | undefined)[]): Records<EncodedValue> {
+  decodeRecords(
+    segments: readonly (Uint8Array | undefined)[],
+    selectFields?: FieldSelector,
+  ): Records<EncodedValue> {
     const records: Records<EncodedValue> = new Map();
     for (const segment of this.unwritten ? [...segments, this.unwritten.toBytes()] : segments) {
       if (!segment) {
         throw new MalformedDataError(`store lacks a segment of copy ${this.header.id}`);
       }
       for (const reader = new ByteReader(segment); reader.hasRemaining();) {
-        applyOperations(records, EncodedOperations.read(reader).decode());
+        applyOperations(records, EncodedOperations.read(reader).decode(selectFields));
       }
     }
     return records;

@@ -2,8 +2,8 @@ import { encodeViewVersion } from '../protocol/form.js';
 import type { Form, ViewVersion } from '../protocol/form.js';
 import { checkMutationSize } from '../protocol/push.js';
 import type { ValidEdit } from '../protocol/mutation.js';
-import { applyOperations } from '../protocol/operations.js';
-import type { Records } from '../protocol/operations.js';
+import { applyOperations, decodeValues } from '../protocol/operations.js';
+import type { FieldSelector, Records } from '../protocol/operations.js';
 import type { DeviceRecord } from './device-record.js';
 import type { PatientCopy } from './patient-copy.js';
 import type { RecentSaves } from './recent-saves.js';
@@ -12,6 +12,10 @@ import { ShownWrites } from './shown-writes.js';
 import { createsUndeliveredPatient } from './upload-queue.js';
 import type { QueuedMutation, UploadQueue } from './upload-queue.js';
 import type { WriteTracker } from './write-tracker.js';
+
+/** These bound one read of several patients, which a SQLite store makes without a yield. */
+const MAX_SEGMENTS_PER_READ = 256;
+const MAX_BYTES_PER_READ = 2 << 20;
 
 /** A patient as the application sees it: the newest copy with this device's edits on top. */
 export interface PatientView {
@@ -65,14 +69,57 @@ export class PatientViews {
     return version + ownVersions.length < minVersion;
   }
 
+  /** Returns whether `teams` give a view of `patient`. */
+  isVisible(patient: string, teams: readonly TeamReplica[]): boolean {
+    return this.replica.findNewestCopy(patient, teams)
+      ? !this.isOutdated(patient, teams)
+      : this.isCreating(patient, teams);
+  }
+
+  /**
+   * Yields the records of as many leading `patients` as fit one read of the store, or undefined for one
+   * without a view. They have at least the fields that `selectFields` names.
+   */
+  async *readNextPatients(
+    patients: Iterable<string>,
+    teams: readonly TeamReplica[],
+    selectFields: FieldSelector,
+  ): AsyncGenerator<[string, Records | undefined]> {
+    const copies = new Map<string, PatientCopy | undefined>();
+    let [segmentCount, byteCount] = [0, 0];
+    for (const patient of patients) {
+      if (segmentCount >= MAX_SEGMENTS_PER_READ || byteCount >= MAX_BYTES_PER_READ) {
+        break;
+      }
+      if (this.isVisible(patient, teams)) {
+        const copy = this.replica.findNewestCopy(patient, teams)?.copy;
+        copies.set(patient, copy);
+        segmentCount += copy?.header.segmentCount ?? 1;
+        byteCount += copy ? copy.header.baseBytes + copy.header.changeBytes : 0;
+      } else {
+        yield [patient, undefined];
+      }
+    }
+    const decodeCopy = await this.replica.readCopies(
+      [...copies.values()].flatMap((copy) => copy ?? []),
+    );
+    for (const [patient, copy] of copies) {
+      const records = decodeValues(
+        copy ? decodeCopy(patient, copy, selectFields) : new Map<string, never>(),
+      );
+      this.applyWrites(patient, copy, records);
+      yield [patient, records];
+    }
+  }
+
   async readPatient(
     patient: string,
     teams: readonly TeamReplica[],
   ): Promise<PatientView | undefined> {
-    const source = this.replica.findNewestCopy(patient, teams);
-    if (source ? this.isOutdated(patient, teams) : !this.isCreating(patient, teams)) {
+    if (!this.isVisible(patient, teams)) {
       return undefined;
     }
+    const source = this.replica.findNewestCopy(patient, teams);
     const { records, shown, pendingMutationCount } = await this.combineWrites(
       patient,
       source?.copy,
@@ -201,9 +248,16 @@ export class PatientViews {
     patient: string,
     copy: PatientCopy | undefined,
   ): Promise<{ records: Records; shown: ShownWrites; pendingMutationCount: number }> {
-    const records: Records = copy
-      ? await this.replica.readRecords(patient, copy)
-      : new Map<string, never>();
+    const records = copy ? await this.replica.readRecords(patient, copy) : new Map<string, never>();
+    return { records, ...this.applyWrites(patient, copy, records) };
+  }
+
+  /** Applies the shown writes of `patient` to the `records` of `copy`. */
+  private applyWrites(
+    patient: string,
+    copy: PatientCopy | undefined,
+    records: Records,
+  ): { shown: ShownWrites; pendingMutationCount: number } {
     const shown = new ShownWrites(copy?.header.version, records.keys());
     let pendingMutationCount = 0;
     for (const mutation of this.queue.listForPatient(patient)) {
@@ -212,7 +266,7 @@ export class PatientViews {
         pendingMutationCount += mutation.result ? 0 : 1;
       }
     }
-    return { records, shown, pendingMutationCount };
+    return { shown, pendingMutationCount };
   }
 }
 

@@ -2,7 +2,12 @@ import { isTimeSliceOver, yieldToEventLoop } from '../event-loop.js';
 import type { ChangeEvent } from '../protocol/events.js';
 import type { History } from '../protocol/form.js';
 import { decodeValues } from '../protocol/operations.js';
-import type { EncodedOperations, EncodedValue, Records } from '../protocol/operations.js';
+import type {
+  EncodedOperations,
+  EncodedValue,
+  FieldSelector,
+  Records,
+} from '../protocol/operations.js';
 import type { Store, WriteBatch } from '../store/store.js';
 import { COPY_KINDS, CopyIndex } from './copy-index.js';
 import type { CopyEntry, CopyKind } from './copy-index.js';
@@ -342,8 +347,31 @@ export class Replica {
   }
 
   async readRecords(patient: string, copy: PatientCopy): Promise<Records> {
-    const segments = await this.store.readSegments(copy.getSegmentKeys());
-    return decodeValues(this.decodeUnpurgedRecords(patient, copy, segments));
+    const decodeCopy = await this.readCopies([copy]);
+    return decodeValues(decodeCopy(patient, copy));
+  }
+
+  /** Reads all `copies` with one call of the store. Returns the function that decodes one of them. */
+  async readCopies(
+    copies: readonly PatientCopy[],
+  ): Promise<
+    (patient: string, copy: PatientCopy, selectFields?: FieldSelector) => Records<EncodedValue>
+  > {
+    const keys = copies.flatMap((copy) => copy.getSegmentKeys());
+    const segments = keys.length > 0 ? await this.store.readSegments(keys) : [];
+    let position = 0;
+    const segmentsByCopy = new Map(
+      copies.map((copy) => [
+        copy,
+        segments.slice(position, (position += copy.header.segmentCount)),
+      ]),
+    );
+    return (patient, copy, selectFields) => {
+      const records = copy.decodeRecords(segmentsByCopy.get(copy) ?? [], selectFields);
+      // A copy's segments hold a purged record until the commit of its fold.
+      this.getPurgedRecords(patient)?.forEach((record) => records.delete(record));
+      return records;
+    };
   }
 
   hasDirtyCopies(): boolean {
@@ -380,27 +408,13 @@ export class Replica {
   }
 
   private async foldCopies(copies: readonly [PatientCopy, CopyEntry][]): Promise<void> {
-    const keys = copies.flatMap(([copy]) => copy.getSegmentKeys());
-    const segments = keys.length > 0 ? await this.store.readSegments(keys) : [];
-    let position = 0;
+    const decodeCopy = await this.readCopies(copies.map(([copy]) => copy));
     for (const [copy, { patient }] of copies) {
-      const rows = segments.slice(position, (position += copy.header.segmentCount));
-      copy.replaceRecords(this.decodeUnpurgedRecords(patient, copy, rows), this.batch);
+      copy.replaceRecords(decodeCopy(patient, copy), this.batch);
       if (isTimeSliceOver()) {
         await yieldToEventLoop();
       }
     }
-  }
-
-  /** A copy's segments hold a purged record until the commit of its fold. */
-  private decodeUnpurgedRecords(
-    patient: string,
-    copy: PatientCopy,
-    segments: readonly (Uint8Array | undefined)[],
-  ): Records<EncodedValue> {
-    const records = copy.decodeRecords(segments);
-    this.getPurgedRecords(patient)?.forEach((record) => records.delete(record));
-    return records;
   }
 
   /** Makes the new copy remember `minVersion`, and that of another team's removed copy. */

@@ -23,6 +23,9 @@ export interface Operation<Value = JsonText> {
 /** Field values by record ID and field name. Maps keep names such as `__proto__` harmless. */
 export type Records<Value = JsonText> = Map<string, Map<string, Value>>;
 
+/** Returns the fields of `record` that a read needs, or undefined if it does not need the record. */
+export type FieldSelector = (record: string) => readonly string[] | undefined;
+
 /** A field value as a range of a shared buffer, so that a fold copies it without decoding it. */
 export interface EncodedValue {
   readonly bytes: Uint8Array;
@@ -56,17 +59,7 @@ export class EncodedOperations {
       const header = structure.readVarint(MAX_INT32);
       getKind(header);
       structure.skip(structure.readCount());
-      for (let setCount = header >> SET_COUNT_SHIFT; setCount > 0; setCount--) {
-        structure.skip(structure.readCount());
-        values.skip(structure.readVarint(MAX_INT32) >> 1);
-      }
-      for (
-        let unsetCount = header & HAS_UNSET_FLAG ? structure.readCount() : 0;
-        unsetCount > 0;
-        unsetCount--
-      ) {
-        structure.skip(structure.readCount());
-      }
+      skipFields(header, structure, values);
     }
     return new EncodedOperations(
       structure.bytes,
@@ -130,21 +123,43 @@ export class EncodedOperations {
       .writeRaw(this.values, this.valuesStart, this.valuesEnd);
   }
 
-  decode(): Operation<EncodedValue>[] {
+  /** With `selectFields`, the result sets only the selected fields, and lacks the other records. */
+  decode(selectFields?: FieldSelector): Operation<EncodedValue>[] {
     const structure = new ByteReader(this.structure, this.structureStart, this.structureEnd);
     const values = new ByteReader(this.values, this.valuesStart, this.valuesEnd);
-    return structure.readList(() => {
+    const operations: Operation<EncodedValue>[] = [];
+    for (let remaining = structure.readCount(); remaining > 0; remaining--) {
       const header = structure.readVarint();
       const record = structure.readString();
+      const fields = selectFields?.(record);
+      if (selectFields && !fields) {
+        skipFields(header, structure, values);
+        continue;
+      }
       const set = new Map<string, EncodedValue>();
       for (let setCount = header >> SET_COUNT_SHIFT; setCount > 0; setCount--) {
         const name = structure.readString();
         const tag = structure.readVarint();
-        set.set(name, { bytes: this.values, start: values.skip(tag >> 1), tag });
+        const start = values.skip(tag >> 1);
+        if (!fields || fields.includes(name)) {
+          set.set(name, { bytes: this.values, start, tag });
+        }
       }
       const unset = header & HAS_UNSET_FLAG ? structure.readList(() => structure.readString()) : [];
-      return { op: getKind(header), record, set, unset };
-    });
+      operations.push({ op: getKind(header), record, set, unset });
+    }
+    return operations;
+  }
+}
+
+/** Advances both readers past the fields of the operation that has `header`. */
+function skipFields(header: number, structure: ByteReader, values: ByteReader): void {
+  for (let setCount = header >> SET_COUNT_SHIFT; setCount > 0; setCount--) {
+    structure.skip(structure.readCount());
+    values.skip(structure.readVarint(MAX_INT32) >> 1);
+  }
+  for (let count = header & HAS_UNSET_FLAG ? structure.readCount() : 0; count > 0; count--) {
+    structure.skip(structure.readCount());
   }
 }
 

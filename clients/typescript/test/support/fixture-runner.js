@@ -5,6 +5,8 @@ import { getWriteState } from '../../dist/local/write-state.js';
 import { getKeyMillis } from '../../dist/protocol/keys.js';
 import { validateEdit } from '../../dist/protocol/mutation.js';
 import { readPages } from '../../dist/protocol/page-reader.js';
+import { validateQuery } from '../../dist/query/query.js';
+import { RecordIndex } from '../../dist/query/record-index.js';
 import { encodePush } from '../../dist/sync/pusher.js';
 import { SizeLimit } from '../../dist/sync/size-limit.js';
 import { encodeQuery } from '../../dist/sync/status-check.js';
@@ -13,6 +15,7 @@ import { decodePush } from './push-json.js';
 
 const START_MILLIS = Date.UTC(2027, 0, 1);
 const MAX_OFFLINE_DURATION_MILLIS = 7 * 24 * 3600 * 1000;
+const INDEXES = { all: { recordPrefix: '', fields: ['pulse', 'dose', 'note', 'x'] } };
 
 export async function decodePages(base64, chunkLength = Infinity) {
   const bytes = decodeBase64(base64);
@@ -50,6 +53,7 @@ export async function runFixture(steps, openStore, hasText) {
       for await (const [actual, expected] of runner.runStep(step)) {
         checks.push({ stepIndex, actual, expected });
       }
+      checks.push({ stepIndex, ...(await runner.compareQueryWithScan()) });
     }
     return checks;
   } finally {
@@ -88,8 +92,29 @@ class FixtureRunner {
       storeTimeoutMillis: 60_000,
     };
     this.store = await this.openStore();
-    this.database = new LocalDatabase(this.store, policy, new Listeners());
+    const listeners = new Listeners();
+    this.index = new RecordIndex(INDEXES);
+    listeners.add('change', ({ patients }) => this.index.dropPatients(patients));
+    this.database = new LocalDatabase(this.store, policy, listeners);
     await this.database.open();
+  }
+
+  /** The index stays built between the steps, so this finds each change that it misses. */
+  compareQueryWithScan() {
+    return this.database.read(async (state) => {
+      const rows = await this.index.runQueryStep(state, validateQuery({ index: 'all' }, INDEXES));
+      const expected = [];
+      for (const patient of state.listVisiblePatients()) {
+        for (const [record, fields] of (await state.readPatient(patient)).records) {
+          const values = INDEXES.all.fields
+            .map((field) => fields.get(field)?.toValue() ?? null)
+            .map((value) => (typeof value === 'object' ? null : value));
+          expected.push({ patient, record, values });
+        }
+      }
+      const formatRows = (list) => list.map((row) => JSON.stringify(row)).sort();
+      return { actual: formatRows(rows), expected: formatRows(expected) };
+    });
   }
 
   findKey(expectedName) {

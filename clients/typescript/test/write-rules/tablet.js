@@ -1,13 +1,16 @@
 import { mkdirSync } from 'node:fs';
 import { join } from 'node:path';
+import { setTimeout as sleep } from 'node:timers/promises';
 import { isDeepStrictEqual } from 'node:util';
-import { listDependencies, listValues } from './chart.js';
+import { FIELDS, listDependencies, listValues } from './chart.js';
 import { findValuesInFiles } from './file-search.js';
 import { ALL_CALLS, Proxy } from './proxy.js';
 import { Random } from './random.js';
 
 const SYNC_TIMEOUT_MILLIS = 60_000;
 const REMOVAL_ATTEMPT_COUNT = 7;
+const WATCH_ATTEMPT_COUNT = 12;
+const INDEXES = { records: { recordPrefix: '', fields: [...FIELDS.slice(0, 3), 'text'] } };
 
 const NETWORK_FAULTS = {
   none: { blockedCalls: [] },
@@ -17,6 +20,20 @@ const NETWORK_FAULTS = {
   lostResponse: { blockedCalls: ['status'], losesPushResponse: true },
   lostResponseAndBlockedPull: { blockedCalls: ['pull', 'status'], losesPushResponse: true },
 };
+
+/** Returns the rows of the index for `screens`. Their values are ASCII strings, which follow null. */
+function listIndexRows(screens) {
+  const getKey = ({ patient, record, values }) => [...values, patient, record].join('\0');
+  return Object.entries(screens)
+    .flatMap(([patient, screen]) =>
+      Object.entries(screen ?? {}).map(([record, fields]) => ({
+        patient,
+        record,
+        values: INDEXES.records.fields.map((field) => fields[field] ?? null),
+      })),
+    )
+    .sort((left, right) => (getKey(left) < getKey(right) ? -1 : 1));
+}
 
 /** One store and its application, with the checks of what it shows and keeps in its files. */
 export class Tablet {
@@ -211,7 +228,8 @@ export class Tablet {
   async #openStore() {
     this.forms = [];
     const path = join(this.directory, 'store.db');
-    await this.application.runCommand('open', { url: this.proxy.url, path });
+    await this.application.runCommand('open', { url: this.proxy.url, path, indexes: INDEXES });
+    await this.application.runCommand('watchIndex', { index: 'records' });
   }
 
   async #setToken(tokenKind, token) {
@@ -231,7 +249,32 @@ export class Tablet {
     return error;
   }
 
+  /** Returns the screens, after checking the query and the watch against them. */
   async #readAllPatients() {
+    const screens = await this.#readScreens();
+    const expected = listIndexRows(screens);
+    const { rows } = await this.application
+      .runCommand('query', { index: 'records' })
+      .catch((error) => (this.tokenKind === 'other' ? { rows: [] } : Promise.reject(error)));
+    let watchedRows;
+    for (let attempt = 0; attempt < WATCH_ATTEMPT_COUNT; await sleep(1 << attempt++)) {
+      watchedRows = await this.application.runCommand('readWatchedRows');
+      if (isDeepStrictEqual(watchedRows, expected)) {
+        break;
+      }
+    }
+    // A response can still be in the client after its connection has ended.
+    if (
+      !isDeepStrictEqual([rows, watchedRows], [expected, expected]) &&
+      isDeepStrictEqual(await this.#readScreens(), screens)
+    ) {
+      const detail = { tablet: this.name, rows, watchedRows, expected };
+      this.report.addViolation('queries_equal_scan', detail);
+    }
+    return screens;
+  }
+
+  async #readScreens() {
     const screens = {};
     for (const chart of this.ward.charts) {
       screens[chart.patient] = await this.readPatient(chart);

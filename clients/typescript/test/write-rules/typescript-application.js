@@ -5,6 +5,7 @@ import { openSqliteStore } from '@epochsync/client/sqlite';
 export class TypeScriptApplication {
   #client;
   #token;
+  #watchedRows = [];
   #versionsByForm = new Map();
 
   runCommand(name, parameters = {}) {
@@ -16,12 +17,13 @@ export class TypeScriptApplication {
     this.#token = token;
   }
 
-  async open({ url, path, conflictRules }) {
+  async open({ url, path, conflictRules, indexes }) {
     this.#client = await SyncClient.open({
       baseUrls: [url],
       getToken: () => this.#token ?? Promise.reject(new Error('no user is signed in')),
       store: await openSqliteStore(path),
       conflictRules,
+      indexes,
       initialDelayMillis: 1,
       maxDelayMillis: 20,
     });
@@ -69,6 +71,22 @@ export class TypeScriptApplication {
         Object.fromEntries([...fields].map(([field, value]) => [field, value.toValue()])),
       ]),
     );
+  }
+
+  /** Returns the rows, and the duration of the call. */
+  async query(query) {
+    const startMillis = performance.now();
+    const rows = await this.#client.query(query);
+    return { rows, durationMillis: performance.now() - startMillis };
+  }
+
+  /** Watches all of `index` until the client closes. */
+  async watchIndex({ index }) {
+    this.#client.watchQuery({ index }, (rows) => (this.#watchedRows = rows));
+  }
+
+  async readWatchedRows() {
+    return this.#watchedRows;
   }
 
   write(edit) {

@@ -10,6 +10,8 @@ import io.epochsync.client.ConflictRules;
 import io.epochsync.client.Edit;
 import io.epochsync.client.PatientView;
 import io.epochsync.client.SyncClient;
+import io.epochsync.client.query.Query;
+import io.epochsync.client.query.QueryRow;
 import io.epochsync.client.routing.Backoff;
 import io.epochsync.client.sqlite.SqliteStorage;
 import io.epochsync.client.store.LocalWrite;
@@ -56,6 +58,7 @@ final class JavaApplications {
     private final Map<String, PatientView> viewsByForm = new ConcurrentHashMap<>();
     private volatile String token;
     private volatile SyncClient client;
+    private volatile List<QueryRow> watchedRows = List.of();
 
     JsonNode handleRequest(JsonNode request) {
       ObjectNode response = MAPPER.createObjectNode().set("id", request.get("id"));
@@ -76,6 +79,11 @@ final class JavaApplications {
                   "result",
                   request.get("patients").valueStream().map(this::readSyncMillis).toList());
           case "readPatient" -> response.set("result", readPatient(request));
+          case "query" -> response.set("result", runQuery(request));
+          case "watchIndex" ->
+              client.watchQuery(
+                  Query.of(request.get("index").asText()), (rows, _) -> watchedRows = rows);
+          case "readWatchedRows" -> response.putPOJO("result", watchedRows);
           case "write" -> response.put("result", client.write(createEdit(request)));
           case "listWrites" -> response.set("result", listWrites());
           case "dismissWrite" -> client.dismissWrite(request.get("key").asText());
@@ -104,13 +112,41 @@ final class JavaApplications {
     }
 
     private SyncClient openClient(JsonNode request) {
-      return SyncClient.open(
+      ClientConfig config =
           ClientConfig.of(
                   List.of(request.get("url").asText()),
                   () -> Objects.requireNonNull(token, "no user is signed in"))
               .withBackoff(new Backoff.Policy(1, 20))
-              .withConflictRules(parseRules(request.path("conflictRules"))),
-          SqliteStorage.open(Path.of(request.get("path").asText())));
+              .withConflictRules(parseRules(request.path("conflictRules")));
+      for (var index : request.path("indexes").properties()) {
+        config =
+            config.withIndex(
+                index.getKey(),
+                index.getValue().get("recordPrefix").asText(),
+                MAPPER.convertValue(index.getValue().get("fields"), String[].class));
+      }
+      return SyncClient.open(config, SqliteStorage.open(Path.of(request.get("path").asText())));
+    }
+
+    private JsonNode runQuery(JsonNode request) {
+      Query query = Query.of(request.get("index").asText());
+      for (var member : request.properties()) {
+        JsonNode value = member.getValue();
+        query =
+            switch (member.getKey()) {
+              case "equals" -> query.withEquals(MAPPER.convertValue(value, Object[].class));
+              case "from" -> query.withFrom(MAPPER.convertValue(value, Object.class));
+              case "to" -> query.withTo(MAPPER.convertValue(value, Object.class));
+              case "patients" ->
+                  query.withPatients(value.valueStream().map(JsonNode::asText).toList());
+              case "limit" -> query.withLimit(value.asInt());
+              default -> query;
+            };
+      }
+      long startNanos = System.nanoTime();
+      List<QueryRow> rows = client.query(query);
+      double durationMillis = (System.nanoTime() - startNanos) / 1e6;
+      return MAPPER.createObjectNode().put("durationMillis", durationMillis).putPOJO("rows", rows);
     }
 
     private static ConflictRules parseRules(JsonNode options) {

@@ -1,5 +1,6 @@
 package io.epochsync.client;
 
+import io.epochsync.client.query.IndexDefinition;
 import io.epochsync.client.routing.Backoff;
 import io.epochsync.client.store.Identity;
 import io.epochsync.client.wire.ResponseDecoder;
@@ -7,6 +8,7 @@ import io.epochsync.protocol.Identifiers;
 import io.epochsync.protocol.Limits;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
@@ -25,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param maxPageBytes the target size of a page, which is one transaction
  * @param user the user who must own the store, or null to take the user from the first token
  * @param conflictRules the application's conflict policies
+ * @param indexes the indexes of {@link SyncClient#query}, which exist only in memory
  * @param userClaim the server's {@code auth.userClaim}
  * @param deviceClaim the server's {@code auth.deviceClaim}
  */
@@ -38,6 +41,7 @@ public record ClientConfig(
     Backoff.Policy backoff,
     @Nullable String user,
     ConflictRules conflictRules,
+    List<IndexDefinition> indexes,
     String userClaim,
     String deviceClaim) {
   public ClientConfig {
@@ -45,6 +49,7 @@ public record ClientConfig(
       throw new IllegalArgumentException("baseUrls must contain at least one URL");
     }
     baseUrls = Collections.unmodifiableList(new ArrayList<>(baseUrls));
+    indexes = IndexDefinition.copyAll(indexes);
     if (user != null && !Identifiers.isValidIdentity(user)) {
       throw new IllegalArgumentException(
           "user \"" + user + "\" does not match " + Identifiers.IDENTITY_PATTERN);
@@ -75,6 +80,7 @@ public record ClientConfig(
         Backoff.Policy.DEFAULT,
         null,
         ConflictRules.NONE,
+        Collections.emptyList(),
         "sub",
         "device");
   }
@@ -115,6 +121,16 @@ public record ClientConfig(
     return copyWith(builder -> builder.conflictRules = value);
   }
 
+  /**
+   * Adds an index of the records whose ID starts with {@code recordPrefix}, ordered by {@code
+   * fields}.
+   */
+  public ClientConfig withIndex(String name, String recordPrefix, String... fields) {
+    return copyWith(
+        builder ->
+            builder.indexes.add(new IndexDefinition(name, recordPrefix, Arrays.asList(fields))));
+  }
+
   static void requirePositive(String name, Duration value) {
     if (value.toMillis() < 1) {
       throw new IllegalArgumentException(name + " is " + value + ", expected at least 1 ms");
@@ -138,6 +154,7 @@ public record ClientConfig(
         builder.backoff,
         builder.user,
         builder.conflictRules,
+        builder.indexes,
         builder.userClaim,
         builder.deviceClaim);
   }
@@ -151,6 +168,7 @@ public record ClientConfig(
     Backoff.Policy backoff = ClientConfig.this.backoff;
     @Nullable String user = ClientConfig.this.user;
     ConflictRules conflictRules = ClientConfig.this.conflictRules;
+    final List<IndexDefinition> indexes = new ArrayList<>(ClientConfig.this.indexes);
     String userClaim = ClientConfig.this.userClaim;
     String deviceClaim = ClientConfig.this.deviceClaim;
   }

@@ -6,6 +6,7 @@ import io.epochsync.client.store.StorageException;
 import io.epochsync.protocol.Event;
 import io.epochsync.protocol.Page;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -120,7 +121,11 @@ final class PageProcessor {
   /** Deletes the data that is only hidden so far. */
   void saveRemovals() {
     writeQueue.history.startReplayIfDue();
-    context.unsavedRemovals.saveRemovals(writeQueue::reconcileWrites);
+    context.unsavedRemovals.saveRemovals(
+        patient -> {
+          writeQueue.reconcileWrites(patient);
+          context.changeObserver.accept(Collections.singleton(patient));
+        });
   }
 
   /** Removes from the files all data that is deleted or hidden. */

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -136,6 +137,29 @@ final class PatientReader {
     return Collections.unmodifiableList(new ArrayList<>(teams));
   }
 
+  boolean hasView(String patient) {
+    return !listTeams(patient).isEmpty() && !isOutdated(patient);
+  }
+
+  /**
+   * Returns the records of the patient's view that {@code recordFilter} accepts, or null without a
+   * view.
+   */
+  @Nullable RecordSet readRecords(String patient, Predicate<String> recordFilter) {
+    Overlay overlay = getOverlay(patient);
+    return hasView(patient) ? readRecords(patient, overlay, recordFilter) : null;
+  }
+
+  private RecordSet readRecords(String patient, Overlay overlay, Predicate<String> recordFilter) {
+    RecordSet records =
+        overlay.copy == null
+            ? new RecordSet(recordFilter)
+            : context.store.readRecords(overlay.copy, recordFilter);
+    overlay.getShownWrites().forEach(write -> records.apply(write.mutation().operations()));
+    records.removeRecords(record -> context.unsavedRemovals.isRecordPurged(patient, record));
+    return records;
+  }
+
   @Nullable PatientView readPatient(String patient) {
     Overlay overlay = getOverlay(patient);
     PatientCopy copy = overlay.copy;
@@ -144,9 +168,7 @@ final class PatientReader {
     if (teams.isEmpty() || isOutdated(patient)) {
       return null;
     }
-    RecordSet records = copy == null ? new RecordSet() : context.store.readRecords(copy);
-    overlay.getShownWrites().forEach(write -> records.apply(write.mutation().operations()));
-    records.removeRecords(record -> context.unsavedRemovals.isRecordPurged(patient, record));
+    RecordSet records = readRecords(patient, overlay, record -> true);
     Map<String, RecordWrites> shownWrites = new HashMap<>();
     overlay
         .getWritesByRecord()

@@ -1,6 +1,10 @@
 package io.epochsync.client;
 
+import io.epochsync.client.query.Query;
+import io.epochsync.client.query.QueryListener;
+import io.epochsync.client.query.QueryRow;
 import io.epochsync.client.runtime.BaseUrls;
+import io.epochsync.client.runtime.Cancellable;
 import io.epochsync.client.store.LocalWrite;
 import io.epochsync.client.store.Storage;
 import io.epochsync.client.store.StorageException;
@@ -14,8 +18,11 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -34,11 +41,13 @@ public final class SyncClient implements AutoCloseable {
   private final PatientReader patientReader;
   private final WriteQueue writeQueue;
   private final PageProcessor pageProcessor;
+  private final QueryRunner queryRunner;
   private SyncEngine engine;
 
   private SyncClient(SyncContext context) {
     this.context = context;
     patientReader = new PatientReader(context);
+    queryRunner = new QueryRunner(context, patientReader);
     writeQueue = new WriteQueue(context, patientReader);
     pageProcessor = new PageProcessor(context, writeQueue, patientReader);
     engine = new SyncEngine(context, writeQueue, patientReader, pageProcessor);
@@ -162,6 +171,30 @@ public final class SyncClient implements AutoCloseable {
     return callAsOwner(() -> Optional.ofNullable(patientReader.readPatient(patient)));
   }
 
+  /**
+   * Returns the matching records of the visible patients, with this device's edits, in the order of
+   * the index. It first reads the patients that have changed since the last query, or all after a
+   * start.
+   *
+   * @throws SyncException with the code {@code index_too_large} or {@code too_many_rows}
+   */
+  public List<QueryRow> query(Query query) {
+    while (true) {
+      Optional<List<QueryRow>> rows =
+          callLocked(() -> Optional.ofNullable(queryRunner.runQueryStep(query)));
+      if (rows.isPresent()) {
+        return rows.get();
+      }
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(QueryRunner.STEP_DELAY_MILLIS));
+    }
+  }
+
+  /** Calls {@code listener} with the rows of {@code query}, and again whenever they change. */
+  public Cancellable watchQuery(Query query, QueryListener listener) {
+    Objects.requireNonNull(listener, "listener");
+    return callLocked(() -> queryRunner.startWatch(query, listener));
+  }
+
   /** Returns the queued, held and rejected writes in the order in which they were made. */
   public List<LocalWrite> listWrites() {
     return callAsOwner(patientReader::listUnappliedWrites);
@@ -277,6 +310,7 @@ public final class SyncClient implements AutoCloseable {
         return;
       }
       context.isClosed = true;
+      queryRunner.close();
       engine.close("the client was closed");
       context.runtime.transport().close();
       // Saving a removal notifies the listeners, so the scheduler is closed last.

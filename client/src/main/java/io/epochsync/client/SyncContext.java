@@ -50,6 +50,9 @@ final class SyncContext {
   /** The wall-clock time at which a sync last succeeded, or 0. */
   long lastSyncSuccessMillis;
 
+  /** Gets the changed patients at once, under the lock. */
+  Consumer<Set<String>> changeObserver = patients -> {};
+
   boolean isFollowing;
   boolean isClosed;
 
@@ -127,6 +130,7 @@ final class SyncContext {
 
   void notifyPatientsChanged(Set<String> patients) {
     if (!patients.isEmpty()) {
+      changeObserver.accept(patients);
       Set<String> unmodifiable = Collections.unmodifiableSet(patients);
       notifyListeners(listener -> listener.onPatientsChanged(unmodifiable));
     }

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.epochsync.client.query.Query;
+import io.epochsync.client.query.QueryRow;
 import io.epochsync.client.replica.PageOutcome;
 import io.epochsync.client.sqlite.TestDatabases;
 import io.epochsync.client.store.Identity;
@@ -29,6 +31,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -124,9 +127,12 @@ final class FixtureTest {
   private void runFixture(Path fixture, Supplier<Storage> storageSupplier) throws IOException {
     client = new OfflineClient(storageSupplier.get(), scheduler);
     try {
-      for (JsonNode step : JSON.readTree(fixture.toFile()).get("steps")) {
+      JsonNode steps = JSON.readTree(fixture.toFile()).get("steps");
+      Set<String> patients = Set.copyOf(steps.findValuesAsText("patient"));
+      for (JsonNode step : steps) {
         try {
           runStep(step, storageSupplier);
+          assertQueryEqualsScan(patients);
         } catch (AssertionError e) {
           throw new AssertionError(fixture + " failed at step " + step + e.getMessage(), e);
         }
@@ -134,6 +140,33 @@ final class FixtureTest {
     } finally {
       client.close();
     }
+  }
+
+  /** The index stays built between the steps, so this finds each change that it misses. */
+  private void assertQueryEqualsScan(Set<String> patients) throws IOException {
+    List<QueryRow> rows;
+    try {
+      rows = client.queries.runQueryStep(Query.of("all"));
+    } catch (SyncException e) {
+      assertThat(e.getProblem().code()).isEqualTo(Problem.IDENTITY_MISMATCH);
+      return;
+    }
+    List<QueryRow> expected = new ArrayList<>();
+    for (String patient : patients) {
+      PatientView view = client.reader.readPatient(patient);
+      for (String record : view == null ? Set.<String>of() : view.records().keySet()) {
+        List<Object> values = new ArrayList<>();
+        for (String field : OfflineClient.INDEXED_FIELDS) {
+          JsonNode value = JSON.readTree(view.records().get(record).getOrDefault(field, "null"));
+          values.add(
+              value.isNumber()
+                  ? (Object) value.asDouble()
+                  : value.isBoolean() ? (Object) value.asBoolean() : value.textValue());
+        }
+        expected.add(new QueryRow(patient, record, values));
+      }
+    }
+    assertThat(rows).containsExactlyInAnyOrderElementsOf(expected);
   }
 
   private void runStep(JsonNode step, Supplier<Storage> storageSupplier) throws IOException {

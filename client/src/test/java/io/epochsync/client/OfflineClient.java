@@ -12,19 +12,23 @@ import java.util.Random;
 
 /** The parts of a client below its request loops, for tests that supply pages and results. */
 final class OfflineClient implements AutoCloseable {
+  static final String[] INDEXED_FIELDS = {"pulse", "dose", "note", "x"};
+
   final SyncContext context;
   final PatientReader reader;
+  final QueryRunner queries;
   final WriteQueue queue;
   final PageProcessor processor;
 
   OfflineClient(Storage storage, ManualScheduler scheduler) {
     context =
         new SyncContext(
-            ClientConfig.of(List.of("node-a"), () -> "token"),
+            ClientConfig.of(List.of("node-a"), () -> "token").withIndex("all", "", INDEXED_FIELDS),
             storage,
             new ClientRuntime(
                 new ManualTransport(), scheduler, new Random(scheduler.getMonotonicMillis())));
     reader = new PatientReader(context);
+    queries = new QueryRunner(context, reader);
     queue = new WriteQueue(context, reader);
     processor = new PageProcessor(context, queue, reader);
   }

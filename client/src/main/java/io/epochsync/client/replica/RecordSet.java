@@ -14,16 +14,27 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** The records of one patient, and the effect of each operation on them. Not thread-safe. */
 public final class RecordSet {
   private final Map<String, Map<String, Field>> fieldsByRecord = new LinkedHashMap<>();
+  private final Predicate<String> recordFilter;
+
+  public RecordSet() {
+    this(record -> true);
+  }
+
+  /** Creates a set that skips the operations on records which {@code recordFilter} refuses. */
+  public RecordSet(Predicate<String> recordFilter) {
+    this.recordFilter = recordFilter;
+  }
 
   /** Applies {@code operations}: a create merges fields, and an update needs an existing record. */
   public void apply(Operations operations) {
     for (OperationScanner scanner = operations.scan(); scanner.nextOperation(); ) {
       String record = scanner.getRecord();
-      if (scanner.getKind() == Operation.Kind.DELETE) {
+      if (scanner.getKind() == Operation.Kind.DELETE || !recordFilter.test(record)) {
         fieldsByRecord.remove(record);
         continue;
       }
@@ -47,8 +58,12 @@ public final class RecordSet {
     return new HashSet<>(fieldsByRecord.keySet());
   }
 
-  public void removeRecords(Predicate<String> recordFilter) {
-    fieldsByRecord.keySet().removeIf(recordFilter);
+  public @Nullable Field findField(String record, String name) {
+    return fieldsByRecord.getOrDefault(record, Collections.emptyMap()).get(name);
+  }
+
+  public void removeRecords(Predicate<String> isRemoved) {
+    fieldsByRecord.keySet().removeIf(isRemoved);
   }
 
   /**

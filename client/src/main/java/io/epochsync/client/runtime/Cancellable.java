@@ -1,7 +1,7 @@
 package io.epochsync.client.runtime;
 
-/** A request or a timer. */
+/** A request, a timer or a watched query. */
 public interface Cancellable {
-  /** Stops it without blocking. Has no effect once it has finished. */
+  /** Stops it without waiting for its end. Has no effect once it has finished. */
   void cancel();
 }

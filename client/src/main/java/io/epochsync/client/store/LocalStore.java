@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.zip.CRC32;
@@ -284,7 +285,11 @@ public final class LocalStore implements ReplicaStore {
   }
 
   public RecordSet readRecords(PatientCopy copy) {
-    return copy.readRecords(storage);
+    return copy.readRecords(storage, new RecordSet());
+  }
+
+  public RecordSet readRecords(PatientCopy copy, Predicate<String> recordFilter) {
+    return copy.readRecords(storage, new RecordSet(recordFilter));
   }
 
   @Override

@@ -125,8 +125,8 @@ public final class PatientCopy {
     return baseBytes > 0 && newDeltaBytes > ratio * Math.max(baseBytes, MIN_COMPACTION_BYTES);
   }
 
-  RecordSet readRecords(Storage storage) {
-    RecordSet records = new RecordSet();
+  /** Applies the segments to the empty {@code records}, and returns those. */
+  RecordSet readRecords(Storage storage, RecordSet records) {
     storage.visitSegments(id, segment -> applySegment(new ByteReader(segment), records));
     if (unwrittenSegment != null) {
       applySegment(
@@ -136,7 +136,7 @@ public final class PatientCopy {
   }
 
   private void compactSegments(Storage storage) {
-    RecordSet records = readRecords(storage);
+    RecordSet records = readRecords(storage, new RecordSet());
     storage.deleteSegments(id);
     unwrittenSegment = null;
     mustCompact = false;

@@ -22,6 +22,8 @@ public record Problem(
   public static final String TOKEN_FAILED = "token_failed";
   public static final String IDENTITY_MISMATCH = "identity_mismatch";
   public static final String OWNER_UNKNOWN = "owner_unknown";
+  public static final String INDEX_TOO_LARGE = "index_too_large";
+  public static final String TOO_MANY_ROWS = "too_many_rows";
   public static final String UNSENT_WRITES = "unsent_writes";
   public static final String UNVERIFIED_WRITES = "unverified_writes";
 
