@@ -7,6 +7,7 @@ public final class Limits {
   public static final int MAX_PRIORITY_PATIENTS = 64;
   public static final int MAX_MUTATIONS_PER_PUSH = 5000;
   public static final int MAX_MUTATION_BYTES = 1 << 20;
+  public static final int MAX_GUARDS_PER_MUTATION = 1000;
   public static final int MAX_RECORD_BYTES = 4 << 20;
   public static final int MAX_PATIENT_BYTES = 64 << 20;
   public static final int MAX_HELD_WRITES_PER_PATIENT = 100_000;

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param after the own writes that the author saw on top of {@code baseVersion}, or null if the
  *     author does not state them
  * @param recovery null unless a restore affects the mutation
+ * @param guards what the receiving node's write policy demands
  */
 public record Mutation(
     String key,
@@ -26,7 +27,8 @@ public record Mutation(
     @Nullable History history,
     @Nullable List<Dependency> after,
     @Nullable Recovery recovery,
-    ConflictPolicies policies) {
+    ConflictPolicies policies,
+    Guards guards) {
   public static final long NO_BASE_VERSION = -1;
 
   /**
@@ -78,7 +80,8 @@ public record Mutation(
         history,
         after,
         null,
-        ConflictPolicies.NONE);
+        ConflictPolicies.NONE,
+        Guards.NONE);
   }
 
   /** Creates a mutation that states neither {@code history} nor {@code after}. */
@@ -109,7 +112,8 @@ public record Mutation(
         history,
         after,
         recovery,
-        policies);
+        policies,
+        guards);
   }
 
   public Mutation withBaseVersion(long version) {
@@ -124,7 +128,8 @@ public record Mutation(
         history,
         after,
         recovery,
-        policies);
+        policies,
+        guards);
   }
 
   public Mutation withAfter(List<Dependency> replacement) {
@@ -143,7 +148,8 @@ public record Mutation(
         newHistory,
         newAfter,
         recovery,
-        policies);
+        policies,
+        guards);
   }
 
   /** Returns this mutation with the version that {@code versionGetter} gives each dependency. */
@@ -185,7 +191,8 @@ public record Mutation(
         history,
         after,
         Recovery.of(needsReview, restoreId),
-        policies);
+        policies,
+        guards);
   }
 
   public Mutation withPolicies(ConflictPolicies newPolicies) {
@@ -200,12 +207,35 @@ public record Mutation(
         history,
         after,
         recovery,
-        newPolicies);
+        newPolicies,
+        guards);
   }
 
-  /** Returns the number of keys, fields and records in {@code after} and {@code policies}. */
+  public Mutation withGuards(Guards newGuards) {
+    return new Mutation(
+        key,
+        patient,
+        operations,
+        baseVersion,
+        team,
+        holdOnConflict,
+        createPatient,
+        history,
+        after,
+        recovery,
+        policies,
+        newGuards);
+  }
+
+  /**
+   * Returns the number of guards, and of keys, fields and records in {@code after} and {@code
+   * policies}.
+   */
   public int countNames() {
-    int nameCount = policies.overwriteFields().size() + policies.wholeRecords().size();
+    int nameCount =
+        policies.overwriteFields().size()
+            + policies.wholeRecords().size()
+            + guards.elements().size();
     if (after != null) {
       for (Dependency dependency : after) {
         nameCount += 1 + dependency.fields().size() + dependency.deletions().size();
@@ -214,9 +244,15 @@ public record Mutation(
     return nameCount;
   }
 
-  /** Returns about the encoded size of {@code operations}, {@code after} and {@code policies}. */
+  /**
+   * Returns about the encoded size of {@code operations}, {@code after}, {@code policies} and
+   * {@code guards}.
+   */
   public int estimateBytes() {
-    int byteCount = operations.getByteCount() + policies.estimateBytes();
+    int byteCount =
+        operations.getByteCount()
+            + policies.estimateBytes()
+            + Guards.estimateBytes(guards.elements());
     if (after != null) {
       for (Dependency dependency : after) {
         byteCount += dependency.estimateBytes();

@@ -16,6 +16,7 @@ public final class MutationCodec {
   private static final int HAS_RESTORE_FLAG = 4;
   private static final int HAS_POLICIES_FLAG = 8;
   private static final int NEEDS_REVIEW_FLAG = 16;
+  private static final int HAS_GUARDS_FLAG = 32;
 
   private MutationCodec() {}
 
@@ -31,7 +32,8 @@ public final class MutationCodec {
                 | (after == null ? 0 : HAS_AFTER_FLAG)
                 | (restoreId == null ? 0 : HAS_RESTORE_FLAG)
                 | (mutation.needsReview() ? NEEDS_REVIEW_FLAG : 0)
-                | (policies.isEmpty() ? 0 : HAS_POLICIES_FLAG));
+                | (policies.isEmpty() ? 0 : HAS_POLICIES_FLAG)
+                | (mutation.guards().isEmpty() ? 0 : HAS_GUARDS_FLAG));
     if (after != null) {
       writer.writeList(after, MutationCodec::writeDependency);
     }
@@ -42,6 +44,11 @@ public final class MutationCodec {
       writer
           .writeList(policies.overwriteFields(), MutationCodec::writeField)
           .writeStrings(policies.wholeRecords());
+    }
+    if (!mutation.guards().isEmpty()) {
+      writer
+          .writeList(mutation.guards().elements(), Guard::write)
+          .writeBoolean(mutation.guards().isEnforced());
     }
   }
 
@@ -58,7 +65,7 @@ public final class MutationCodec {
     String patient = reader.readString();
     Operations operations = Operations.read(reader);
     long baseVersion = reader.readSignedVarint();
-    int flags = reader.readBoundedInt(2 * NEEDS_REVIEW_FLAG - 1);
+    int flags = reader.readBoundedInt(2 * HAS_GUARDS_FLAG - 1);
     NameReader names = new NameReader(reader);
     return new Mutation(
         key,
@@ -75,7 +82,8 @@ public final class MutationCodec {
             (flags & HAS_RESTORE_FLAG) == 0 ? null : reader.readVarint()),
         (flags & HAS_POLICIES_FLAG) == 0
             ? ConflictPolicies.NONE
-            : new ConflictPolicies(names.readFields(), names.readRecords()));
+            : new ConflictPolicies(names.readFields(), names.readRecords()),
+        (flags & HAS_GUARDS_FLAG) == 0 ? Guards.NONE : names.readGuards());
   }
 
   private static void writeDependency(Dependency dependency, ByteWriter writer) {
@@ -114,6 +122,15 @@ public final class MutationCodec {
     List<Dependency.RecordField> readFields() {
       return readList(
           () -> new Dependency.RecordField(reader.readString(), reader.readValidString()));
+    }
+
+    Guards readGuards() {
+      int count = reader.readBoundedInt(Limits.MAX_GUARDS_PER_MUTATION);
+      List<Guard> guards = new ArrayList<>(count);
+      while (guards.size() < count) {
+        guards.add(Guard.read(reader));
+      }
+      return new Guards(guards, reader.readBoolean());
     }
 
     List<String> readRecords() {

@@ -79,7 +79,9 @@ public record MutationResult(
 
     /** Only a client library gives it, to an edit whose held write could not be withdrawn. */
     @Tag(21)
-    WITHDRAWAL_REFUSED(Status.REJECTED);
+    WITHDRAWAL_REFUSED(Status.REJECTED),
+    @Tag(22)
+    RULE_VIOLATION(Status.HELD);
 
     private final Status status;
 
@@ -94,9 +96,47 @@ public record MutationResult(
 
   /**
    * A field that another writer changed after the mutation's base version, or a whole record if
-   * {@code field} is null.
+   * {@code field} is null. In a review, it can also be the violation of a write rule.
+   *
+   * @param rule the name of the violated rule, otherwise null
+   * @param check the violated part of {@code rule}, such as {@code roles.update}, otherwise null
    */
-  public record Conflict(String record, @Nullable String field) {}
+  public record Conflict(
+      String record, @Nullable String field, @Nullable String rule, @Nullable String check) {
+    private static final int HAS_FIELD_FLAG = 1;
+    private static final int HAS_RULE_FLAG = 2;
+
+    public Conflict(String record, @Nullable String field) {
+      this(record, field, null, null);
+    }
+
+    /** Reads the encoding of the log and of requests between nodes. */
+    public static Conflict read(ByteReader reader) {
+      String record = reader.readString();
+      int flags = reader.readBoundedInt(HAS_FIELD_FLAG | HAS_RULE_FLAG);
+      String field = (flags & HAS_FIELD_FLAG) == 0 ? null : reader.readString();
+      return (flags & HAS_RULE_FLAG) == 0
+          ? new Conflict(record, field)
+          : new Conflict(record, field, reader.readString(), reader.readOptionalString());
+    }
+
+    public void write(ByteWriter writer) {
+      writer
+          .writeString(record)
+          .writeByte((field == null ? 0 : HAS_FIELD_FLAG) | (rule == null ? 0 : HAS_RULE_FLAG));
+      if (field != null) {
+        writer.writeString(field);
+      }
+      if (rule != null) {
+        writer.writeString(rule).writeOptionalString(check);
+      }
+    }
+
+    /** Returns the same conflict of the whole record. */
+    public Conflict omitField() {
+      return new Conflict(record, null, rule, check);
+    }
+  }
 
   public static MutationResult applied(long version, boolean duplicate, List<Conflict> conflicts) {
     return new MutationResult(

@@ -78,7 +78,7 @@ public final class PushReader {
             (teamTag & PushCodec.CREATE_PATIENT_FLAG) != 0,
             historyReference == 0 ? null : histories.get(historyReference - 1));
     requireEnd(input, "the members of the mutation");
-    if (mutation.findRestoreId() != null) {
+    if (mutation.findRestoreId() != null || !mutation.guards().equals(Guards.NONE)) {
       throw new MalformedDataException("the mutation has a flag that only the server may set");
     }
     return mutation;

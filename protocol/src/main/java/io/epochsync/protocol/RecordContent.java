@@ -1,5 +1,6 @@
 package io.epochsync.protocol;
 
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -89,6 +90,18 @@ public final class RecordContent {
   public int getFieldBytes(OperationScanner scanner) {
     EncodedField current = findField(EncodedField.read(scanner));
     return current == null ? 0 : current.getByteCount();
+  }
+
+  /** Returns the JSON text of the field {@code name}, or null if it is unset. */
+  public @Nullable String findJson(String name) {
+    byte[] nameBytes = name.getBytes(StandardCharsets.UTF_8);
+    EncodedField field = findField(new EncodedField(nameBytes, 0, nameBytes.length, 0, 0));
+    if (field == null) {
+      return null;
+    }
+    String text =
+        new String(field.bytes(), field.valueStart(), field.tag() >>> 1, StandardCharsets.UTF_8);
+    return (field.tag() & 1) == 0 ? text : '"' + text + '"';
   }
 
   /** Returns whether writing the field at which {@code scanner} stands would change nothing. */

@@ -4,6 +4,7 @@ import io.epochsync.cluster.ClusterNode;
 import io.epochsync.cluster.runtime.NodeStatistics;
 import io.epochsync.cluster.runtime.QueueStatistics;
 import io.epochsync.cluster.runtime.Readiness;
+import io.epochsync.cluster.runtime.RuleViolation;
 import io.epochsync.cluster.runtime.SchedulingDecision;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
@@ -105,11 +106,23 @@ final class ClusterMetrics implements AutoCloseable {
     long elapsedNanos = System.nanoTime() - startNanos;
     delayNanos = () -> elapsedNanos;
     heldWrites.updateSummary(statistics.leadsFirstPartition());
+    statistics.violationCounts().keySet().forEach(this::registerViolation);
     for (QueueStatistics queue : statistics.queues()) {
       if (queuesByName.put(queue.name(), queue) == null) {
         registerQueue(queue.name());
       }
     }
+  }
+
+  /** Registering a meter again has no effect. */
+  private void registerViolation(RuleViolation labels) {
+    FunctionCounter.builder(
+            "epochsync.rule.violations",
+            this,
+            metrics -> metrics.statistics.violationCounts().getOrDefault(labels, 0L))
+        .tags("rule", labels.rule(), "check", labels.check())
+        .tag("mode", labels.isEnforced() ? "enforce" : "report")
+        .register(registry);
   }
 
   private void registerQueue(String name) {

@@ -1157,7 +1157,7 @@ components:
         conflicts: {type: array, items: {$ref: "#/components/schemas/Conflict"}}
         reason: {enum: [access_revoked, device_revoked, record_deleted, record_not_found, key_expired, conflict,
           forbidden, purged, key_reused, invalid, too_large, discarded, unavailable, record_purged,
-          created_patient_quota, held_write_quota, depends_on_held, base_lost, unconfirmed_replay, dependency_lost, write_purged]}
+          created_patient_quota, held_write_quota, depends_on_held, base_lost, unconfirmed_replay, rule_violation, dependency_lost, write_purged]}
         detail: {type: string}
         purgedRecords: {type: array, items: {$ref: "#/components/schemas/Id"}}
     Conflict:
@@ -1495,7 +1495,7 @@ components:
         user: {$ref: "#/components/schemas/IdentityId"}
         device: {type: string}
         reason: {enum: [access_revoked, device_revoked, record_deleted, record_not_found, key_expired, conflict, record_purged,
-          depends_on_held, base_lost, unconfirmed_replay, discarded]}
+          depends_on_held, base_lost, unconfirmed_replay, rule_violation, discarded]}
         status: {enum: [held, discarded]}
         heldAt: {$ref: "#/components/schemas/Time"}
         admissionTeam: {$ref: "#/components/schemas/Id"}
@@ -1517,7 +1517,7 @@ components:
         user: {$ref: "#/components/schemas/IdentityId"}
         device: {type: string}
         reason: {enum: [access_revoked, device_revoked, record_deleted, record_not_found, key_expired, conflict, record_purged,
-          depends_on_held, base_lost, unconfirmed_replay]}
+          depends_on_held, base_lost, unconfirmed_replay, rule_violation]}
         heldAt: {$ref: "#/components/schemas/Time"}
         baseVersion: {type: integer, format: int64}
         operations: {type: array, items: {$ref: "#/components/schemas/Operation"}}

@@ -179,7 +179,7 @@ record WriteChecks(AccessModel access, WriteModel writes, Findings findings) {
           writes.listDependencies(trace).stream()
               .anyMatch(dependency -> mayBeUnapplied(dependency, trace.firstStart));
       case CONFLICT -> mayConflict(trace, reply.end());
-      case KEY_EXPIRED, KEY_REUSED, INVALID, TOO_LARGE, WITHDRAWAL_REFUSED -> false;
+      case KEY_EXPIRED, KEY_REUSED, INVALID, TOO_LARGE, WITHDRAWAL_REFUSED, RULE_VIOLATION -> false;
       // No fault of a minority of disks loses an acknowledged write.
       case BASE_LOST, DEPENDENCY_LOST, UNCONFIRMED_REPLAY -> false;
     };

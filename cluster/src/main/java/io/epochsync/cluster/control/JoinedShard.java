@@ -141,6 +141,7 @@ final class JoinedShard {
         dataPlane.getMovedReaderCount(),
         dataPlane.leadsPartition(0),
         dataPlane.getDecisionCounts(),
+        dataPlane.getViolationCounts(),
         dataPlane.collectQueueStatistics());
   }
 

@@ -77,6 +77,7 @@ import io.epochsync.cluster.data.sync.StatusJob;
 import io.epochsync.cluster.runtime.MemoryGrant;
 import io.epochsync.cluster.runtime.MemoryPool;
 import io.epochsync.cluster.runtime.QueueStatistics;
+import io.epochsync.cluster.runtime.RuleViolation;
 import io.epochsync.cluster.runtime.SchedulingDecision;
 import io.epochsync.cluster.spi.ClusterView;
 import io.epochsync.cluster.spi.DataPlane;
@@ -462,6 +463,11 @@ final class ShardDataPlane implements DataPlane {
   @Override
   public long getMovedReaderCount() {
     return balancer.getMovedReaderCount();
+  }
+
+  @Override
+  public Map<RuleViolation, Long> getViolationCounts() {
+    return decisions.copyViolationCounts();
   }
 
   @Override

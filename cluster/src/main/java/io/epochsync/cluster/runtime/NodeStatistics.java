@@ -1,6 +1,7 @@
 package io.epochsync.cluster.runtime;
 
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -28,16 +29,19 @@ public record NodeStatistics(
     long movedReaderCount,
     boolean leadsFirstPartition,
     Map<SchedulingDecision, Long> decisionCounts,
+    Map<RuleViolation, Long> violationCounts,
     List<QueueStatistics> queues) {
   /** The statistics of a node that has not joined a cluster. */
   public static final NodeStatistics EMPTY =
-      new NodeStatistics(0, 0, 0, 0, 0, 0, 0, false, Map.of(), List.of());
+      new NodeStatistics(0, 0, 0, 0, 0, 0, 0, false, Map.of(), Map.of(), List.of());
 
   /** Returns the statistics of two shards together. Both have the same queues. */
   public NodeStatistics combineWith(NodeStatistics other) {
     Map<SchedulingDecision, Long> counts = new EnumMap<>(SchedulingDecision.class);
     counts.putAll(decisionCounts);
     other.decisionCounts.forEach((decision, count) -> counts.merge(decision, count, Long::sum));
+    Map<RuleViolation, Long> violations = new HashMap<>(violationCounts);
+    other.violationCounts.forEach((labels, count) -> violations.merge(labels, count, Long::sum));
     return new NodeStatistics(
         voterCount + other.voterCount,
         waitingVoterCount + other.waitingVoterCount,
@@ -48,6 +52,7 @@ public record NodeStatistics(
         movedReaderCount + other.movedReaderCount,
         leadsFirstPartition || other.leadsFirstPartition,
         counts,
+        violations,
         IntStream.range(0, queues.size())
             .mapToObj(index -> queues.get(index).combineWith(other.queues.get(index)))
             .toList());

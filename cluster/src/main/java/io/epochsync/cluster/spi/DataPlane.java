@@ -6,6 +6,7 @@ import io.epochsync.cluster.api.HeldWriteService;
 import io.epochsync.cluster.api.ReportService;
 import io.epochsync.cluster.api.SyncService;
 import io.epochsync.cluster.runtime.QueueStatistics;
+import io.epochsync.cluster.runtime.RuleViolation;
 import io.epochsync.cluster.runtime.SchedulingDecision;
 import io.epochsync.consensus.RaftGroup;
 import io.epochsync.consensus.RaftHost;
@@ -106,6 +107,10 @@ public interface DataPlane {
   /** Returns how far the newest backup is behind, or 0 if this node knows of none. */
   default long getBackupLagMillis() {
     return 0;
+  }
+
+  default Map<RuleViolation, Long> getViolationCounts() {
+    return Map.of();
   }
 
   default Map<SchedulingDecision, Long> getDecisionCounts() {

@@ -5,6 +5,7 @@ import io.epochsync.protocol.ByteWriter;
 import io.epochsync.protocol.MalformedDataException;
 import io.epochsync.protocol.Mutation;
 import io.epochsync.protocol.MutationCodec;
+import io.epochsync.protocol.MutationResult.Conflict;
 import io.epochsync.protocol.Operations;
 import io.epochsync.protocol.ScratchArray;
 import io.epochsync.protocol.Tag;
@@ -42,6 +43,7 @@ public final class RecordCodec<T> {
               create((value, writer) -> writer.writeString(value), ByteReader::readString),
           byte[].class, create((value, writer) -> writer.writeBytes(value), ByteReader::readBytes),
           Operations.class, RecordCodec.<Operations>create(Operations::write, Operations::read),
+          Conflict.class, RecordCodec.<Conflict>create(Conflict::write, Conflict::read),
           Mutation.class, create(MutationCodec::writeMutation, MutationCodec::readMutation));
 
   private static final ClassValue<RecordCodec<Object>> NESTED_RECORD_CODECS =

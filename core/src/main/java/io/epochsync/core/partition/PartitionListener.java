@@ -5,6 +5,7 @@ import io.epochsync.core.message.Outbox;
 import io.epochsync.core.patient.Handoff;
 import io.epochsync.core.team.Removal;
 import io.epochsync.core.team.Team;
+import io.epochsync.protocol.Guard;
 
 /** Receives events while entries are applied, on every replica. It must not change the state. */
 public interface PartitionListener extends Directory.Listener {
@@ -33,4 +34,7 @@ public interface PartitionListener extends Directory.Listener {
 
   /** The end of a handoff has removed {@code entry} from the listing of held writes. */
   void onDeparture(HeldListing.Entry entry);
+
+  /** A write that this replica has decided fails {@code guard}. Only the leader gets this event. */
+  void onRuleViolation(Guard guard, boolean isEnforced);
 }

@@ -13,6 +13,7 @@ import io.epochsync.core.patient.PatientCopy;
 import io.epochsync.core.patient.WriteView;
 import io.epochsync.core.store.Prefetch;
 import io.epochsync.core.team.Team;
+import io.epochsync.protocol.Guard;
 import io.epochsync.protocol.Mutation;
 import io.epochsync.protocol.MutationResult;
 import java.util.ArrayList;
@@ -210,6 +211,7 @@ final class PushDecider {
               && candidate.hashed.keyMillis()
                   < home.timeMillis() - IdempotencyKeys.RETENTION_MILLIS;
       return isExpiringDuplicate
+          || (candidate.isChained && candidate.mutation.guards().hasLock())
           || (followsHold && WriteRules.hasImplicitDependencies(home.author(), candidate.mutation));
     }
 
@@ -254,6 +256,9 @@ final class PushDecider {
               decision.getDuplicateVersion());
         }
         WriteView view = copy.getView();
+        if (!candidate.mutation.guards().isEmpty()) {
+          reportViolations(view, candidate.mutation, decision);
+        }
         JournalEntry entry =
             Objects.requireNonNull(writer)
                 .createEntry(
@@ -267,6 +272,21 @@ final class PushDecider {
         }
         if (decision instanceof Decision.Apply) {
           reservation.addFanOut(copy.getMirrors(), candidate.mutation.operations().getByteCount());
+        }
+      }
+    }
+
+    /** Reports the guards that hold {@code mutation}, or would hold it if they were enforced. */
+    private void reportViolations(WriteView view, Mutation mutation, Decision decision) {
+      boolean isEnforced = mutation.guards().isEnforced();
+      if (isEnforced
+          ? decision instanceof Decision.HoldWithBasis hold
+              && hold.reason() == MutationResult.Reason.RULE_VIOLATION
+          : decision instanceof Decision.Apply) {
+        List<Guard> violations =
+            partition.store.attempt(new Prefetch(), () -> rules.listViolations(view, mutation));
+        if (violations != null) {
+          violations.forEach(guard -> partition.listener.onRuleViolation(guard, isEnforced));
         }
       }
     }

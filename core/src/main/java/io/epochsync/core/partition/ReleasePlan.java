@@ -52,6 +52,7 @@ public record ReleasePlan(
    * @param dependsOn the earlier steps that it depends on
    * @param missingDependencies the keys that it depends on, and that are neither held nor applied
    * @param isCopy whether it can take effect only as a mutation of the reviewer
+   * @param conflicts the failed guards, and then the changes that its author has not seen
    * @param overwrites what would conflict without the write's overwrite fields
    */
   public record Step(
@@ -97,7 +98,7 @@ public record ReleasePlan(
   private static long countWriteBytes(HeldMutation held) {
     Basis basis = held.basis();
     int recordCount = listRecords(held).size();
-    int sourceCount = basis == null ? 0 : basis.sources().size();
+    int sourceCount = basis == null ? 0 : basis.sources().size() + basis.guards().size();
     return held.write().byteCount()
         + RECORD_OVERHEAD_BYTES * Math.max(recordCount, sourceCount / 2);
   }
@@ -218,8 +219,10 @@ public record ReleasePlan(
                       : authorHash);
       SeenVersions seen = createSeen.apply(basis.policies());
       List<String> unwrittenRecords = basis.listUnwrittenRecords(held.operations());
+      // Violations come first, because refusals and tablets get only the first conflicts.
       List<ConflictFinder.Finding> conflicts =
-          new ArrayList<>(findConflicts(held.operations(), seen));
+          new ArrayList<>(draft.findViolations(basis.guards(), held.operations()));
+      conflicts.addAll(findConflicts(held.operations(), seen));
       for (String record : unwrittenRecords) {
         List<ConflictFinder.Finding> findings =
             findConflicts(ConflictFinder.createEmptyUpdates(List.of(record)), seen);
@@ -241,7 +244,8 @@ public record ReleasePlan(
       conflictCount += conflicts.size() + overwrites.size();
       if (conflictCount > MAX_FIELD_CONFLICTS) {
         conflicts = mergeFindingsByRecord(conflicts);
-        overwrites = overwrites.stream().map(Planner::omitField).distinct().toList();
+        overwrites =
+            overwrites.stream().map(MutationResult.Conflict::omitField).distinct().toList();
       }
       Operations operations =
           draft.applyOperations(held.operations(), authorHash, Math.max(1, write.heldAtMillis()));
@@ -263,15 +267,11 @@ public record ReleasePlan(
 
       Map<MutationResult.Conflict, ConflictFinder.Finding> merged = new LinkedHashMap<>();
       for (ConflictFinder.Finding finding : findings) {
-        MutationResult.Conflict conflict = omitField(finding.conflict());
+        MutationResult.Conflict conflict = finding.conflict().omitField();
         merged.merge(
             conflict, new ConflictFinder.Finding(conflict, finding.version()), selectFinding);
       }
       return List.copyOf(merged.values());
-    }
-
-    private static MutationResult.Conflict omitField(MutationResult.Conflict conflict) {
-      return new MutationResult.Conflict(conflict.record(), null);
     }
 
     private List<MutationResult.Conflict> listOverwrites(

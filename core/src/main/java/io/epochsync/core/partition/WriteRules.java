@@ -6,6 +6,7 @@ import io.epochsync.core.model.Author;
 import io.epochsync.core.model.Hashes;
 import io.epochsync.core.patient.Basis;
 import io.epochsync.core.patient.ConflictFinder;
+import io.epochsync.core.patient.GuardCheck;
 import io.epochsync.core.patient.HashedEntry;
 import io.epochsync.core.patient.HeldTotals;
 import io.epochsync.core.patient.HeldWrite;
@@ -17,6 +18,7 @@ import io.epochsync.core.patient.RecordStatus;
 import io.epochsync.core.patient.SeenVersions;
 import io.epochsync.core.patient.WriteView;
 import io.epochsync.protocol.Dependency;
+import io.epochsync.protocol.Guard;
 import io.epochsync.protocol.Limits;
 import io.epochsync.protocol.Mutation;
 import io.epochsync.protocol.MutationResult;
@@ -99,7 +101,8 @@ public final class WriteRules {
             sources,
             mutation.after() != null,
             hasLostBase(view, mutation),
-            Basis.Policies.of(mutation.policies(), hashes));
+            Basis.Policies.of(mutation.policies(), hashes),
+            mutation.guards().isEnforced() ? mutation.guards().elements() : List.of());
     List<String> wholeRecords = mutation.policies().wholeRecords();
     Basis heldBasis = wholeRecords.isEmpty() ? basis : basis.addWholeRecords(wholeRecords);
     Reason reason;
@@ -131,11 +134,24 @@ public final class WriteRules {
       if (reason == null && hasUnseenChange(view, mutation, heldBasis, seen)) {
         reason = Reason.CONFLICT;
       }
+      // Guards that are not enforced are evaluated too, which loads what counting them needs.
+      if (reason == null
+          && !listViolations(view, mutation).isEmpty()
+          && mutation.guards().isEnforced()) {
+        reason = Reason.RULE_VIOLATION;
+      }
       if (reason == null) {
         return applyWithinLimits(view, operations, check);
       }
     }
     return holdWithinLimits(view, operations.getByteCount(), reason, heldBasis);
+  }
+
+  /** Returns the guards of {@code mutation} that fail in {@code view}. It can miss. */
+  List<Guard> listViolations(WriteView view, Mutation mutation) {
+    return mutation.guards().isEmpty()
+        ? List.of()
+        : GuardCheck.listFailures(mutation.guards().elements(), view, hashes);
   }
 
   private boolean hasCopy(WriteView view, String key) {

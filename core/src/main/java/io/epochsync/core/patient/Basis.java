@@ -2,13 +2,18 @@ package io.epochsync.core.patient;
 
 import io.epochsync.core.model.Hashes;
 import io.epochsync.core.model.RecordCodec;
+import io.epochsync.protocol.ByteReader;
+import io.epochsync.protocol.ByteWriter;
 import io.epochsync.protocol.ConflictPolicies;
 import io.epochsync.protocol.Dependency;
+import io.epochsync.protocol.Guard;
+import io.epochsync.protocol.Guards;
 import io.epochsync.protocol.Operations;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -18,9 +23,26 @@ import java.util.stream.Stream;
  *     writes of its device, which has also seen its own applied writes.
  * @param isLost whether the base version includes a change that a restore has lost
  * @param policies the mutation's conflict policies, which a release follows too
+ * @param guards the mutation's enforced guards, which a release evaluates again
  */
-public record Basis(List<Source> sources, boolean isStated, boolean isLost, Policies policies) {
+public record Basis(
+    List<Source> sources, boolean isStated, boolean isLost, Policies policies, List<Guard> guards)
+    implements RecordCodec.SelfEncoding {
+  public static final Function<ByteReader, Basis> DECODER = Basis::read;
+
   static final RecordCodec<Basis> CODEC = RecordCodec.of(Basis.class);
+  private static final RecordCodec<Source> SOURCE_CODEC = RecordCodec.of(Source.class);
+  private static final RecordCodec<Policies> POLICIES_CODEC = RecordCodec.of(Policies.class);
+
+  /** Feature level 4 has only the first flag, as a boolean. */
+  private static final int IS_LOST_FLAG = 1;
+
+  private static final int HAS_GUARDS_FLAG = 2;
+
+  /** Creates the basis of a write without guards. */
+  public Basis(List<Source> sources, boolean isStated, boolean isLost, Policies policies) {
+    this(sources, isStated, isLost, policies, List.of());
+  }
 
   /**
    * A write that must be applied first. Names are hashed, so that a purge need not erase them.
@@ -56,6 +78,34 @@ public record Basis(List<Source> sources, boolean isStated, boolean isLost, Poli
     }
   }
 
+  private static Basis read(ByteReader reader) {
+    List<Source> sources = reader.readList(Basis::readSource);
+    boolean isStated = reader.readBoolean();
+    int flags = reader.readBoundedInt(IS_LOST_FLAG | HAS_GUARDS_FLAG);
+    return new Basis(
+        sources,
+        isStated,
+        (flags & IS_LOST_FLAG) != 0,
+        POLICIES_CODEC.read(reader),
+        (flags & HAS_GUARDS_FLAG) == 0 ? List.of() : reader.readList(Guard::read));
+  }
+
+  private static Source readSource(ByteReader reader) {
+    return SOURCE_CODEC.read(reader);
+  }
+
+  @Override
+  public void write(ByteWriter writer) {
+    writer
+        .writeList(sources, SOURCE_CODEC::write)
+        .writeBoolean(isStated)
+        .writeByte((isLost ? IS_LOST_FLAG : 0) | (guards.isEmpty() ? 0 : HAS_GUARDS_FLAG));
+    POLICIES_CODEC.write(policies, writer);
+    if (!guards.isEmpty()) {
+      writer.writeList(guards, Guard::write);
+    }
+  }
+
   /** Returns this basis with {@code records}, which conflict as a whole. */
   public Basis addWholeRecords(List<String> records) {
     return new Basis(
@@ -66,7 +116,8 @@ public record Basis(List<Source> sources, boolean isStated, boolean isLost, Poli
             .toList(),
         isStated,
         isLost,
-        policies);
+        policies,
+        guards);
   }
 
   /**
@@ -89,14 +140,17 @@ public record Basis(List<Source> sources, boolean isStated, boolean isLost, Poli
   /** Returns an equal basis that needs less memory. */
   Basis createCompactCopy() {
     return new Basis(
-        sources.isEmpty() ? List.of() : new EncodedSources(sources),
+        sources.isEmpty()
+            ? List.of()
+            : new EncodedList<>(sources, SOURCE_CODEC::write, Basis::readSource),
         isStated,
         isLost,
         policies.equals(Policies.NONE)
             ? Policies.NONE
             : new Policies(
                 UnboxedHashes.copyOf(policies.overwriteFields),
-                UnboxedHashes.copyOf(policies.wholeRecords)));
+                UnboxedHashes.copyOf(policies.wholeRecords)),
+        guards.isEmpty() ? List.of() : new EncodedList<>(guards, Guard::write, Guard::read));
   }
 
   boolean hasWholeRecordIds() {
@@ -120,6 +174,7 @@ public record Basis(List<Source> sources, boolean isStated, boolean isLost, Poli
   /** Returns about the size of the encoding. */
   public int estimateBytes() {
     return Long.BYTES * (policies.overwriteFields.size() + policies.wholeRecords.size())
+        + Guards.estimateBytes(guards)
         + sources.stream()
             .mapToInt(
                 source -> source.key.length() + Long.BYTES * (1 + source.suppliedHashes.size()))

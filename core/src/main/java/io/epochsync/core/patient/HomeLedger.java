@@ -84,11 +84,11 @@ public final class HomeLedger {
         .toList();
   }
 
-  /** Returns the number of sources of all held writes. */
+  /** Returns the number of sources and guards of all held writes. */
   public long countDependencies() {
     return getHeldMutations().stream()
         .map(HeldMutation::basis)
-        .mapToLong(basis -> basis == null ? 0 : basis.sources().size())
+        .mapToLong(basis -> basis == null ? 0 : basis.sources().size() + basis.guards().size())
         .sum();
   }
 

@@ -2,6 +2,7 @@ package io.epochsync.core.patient;
 
 import io.epochsync.core.model.Hashes;
 import io.epochsync.protocol.ByteReader;
+import io.epochsync.protocol.Guard;
 import io.epochsync.protocol.Operation;
 import io.epochsync.protocol.Operations;
 import java.util.ArrayList;
@@ -51,6 +52,11 @@ public final class RecordDraft {
             maxUnnamedCount,
             selector)
         .listFindings();
+  }
+
+  /** Returns the failed {@code guards} of a write with {@code operations}. */
+  public List<ConflictFinder.Finding> findViolations(List<Guard> guards, Operations operations) {
+    return GuardCheck.listFindings(guards, operations, range::getOrCreateRecord, hashes);
   }
 
   /**

@@ -338,6 +338,6 @@ final class PatientArchive {
         entry.timeMillis(),
         Math.min(entry.baseVersion(), version),
         "",
-        new Basis(sources, basis.isStated(), isLost, basis.policies()));
+        new Basis(sources, basis.isStated(), isLost, basis.policies(), basis.guards()));
   }
 }

@@ -33,6 +33,8 @@ import io.epochsync.core.testing.TestReader;
 import io.epochsync.protocol.Dependency;
 import io.epochsync.protocol.Event;
 import io.epochsync.protocol.Field;
+import io.epochsync.protocol.Guard;
+import io.epochsync.protocol.Guards;
 import io.epochsync.protocol.Mutation;
 import io.epochsync.protocol.MutationResult;
 import io.epochsync.protocol.Operation;
@@ -244,6 +246,34 @@ final class RestoreTest {
         SOUTH.partition(),
         new Command.Review(
             "south", patient, Command.Review.Action.COPY, List.of("k"), null, "admin", null, 1));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"snapshot", "stream", "gap"})
+  void keepsTheGuardsOfHeldWrites(String position) {
+    Guard guard = Guard.of(Guard.Kind.UPDATE, "charts", "chart");
+    if (!position.equals("snapshot")) {
+      takeSnapshot();
+    }
+    cluster.writeMutation(NORTH, NURSE, createWrite("visit"));
+    cluster.assignPatient(patient, SOUTH);
+    cluster.writeMutation(
+        SOUTH,
+        NURSE,
+        Mutation.of("k", patient, Operations.of(Operation.update("chart")))
+            .withGuards(new Guards(List.of(guard), true)));
+    if (position.equals("snapshot")) {
+      takeSnapshot();
+    } else if (position.equals("stream")) {
+      archive.addAll(exporter.readStream(NORTH.partition()));
+    }
+    archive.addAll(exporter.readStream(SOUTH.partition()));
+    archive.addAll(exporter.readStream(3));
+
+    restoreArchive();
+
+    assertThat(getHome(NEW_SOUTH).getImage().getLedger().findHeldMutation("k").basis().guards())
+        .containsExactly(guard);
   }
 
   @Test

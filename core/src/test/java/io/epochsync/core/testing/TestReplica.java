@@ -33,6 +33,7 @@ import io.epochsync.core.team.Team;
 import io.epochsync.protocol.Event;
 import io.epochsync.protocol.Frame;
 import io.epochsync.protocol.FrameCodec;
+import io.epochsync.protocol.Guard;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -46,6 +47,7 @@ import java.util.function.Supplier;
  * SharedBuild} allows, which is the worst case for staleness.
  */
 public final class TestReplica implements BuildCache, PartitionListener {
+  private final List<Guard> violations = new ArrayList<>();
   private final PartitionConfig config;
   private final List<byte[]> log;
   private final InMemoryStore store = new InMemoryStore();
@@ -226,4 +228,14 @@ public final class TestReplica implements BuildCache, PartitionListener {
 
   @Override
   public void onDeparture(HeldListing.Entry entry) {}
+
+  @Override
+  public void onRuleViolation(Guard guard, boolean isEnforced) {
+    violations.add(guard);
+  }
+
+  /** Returns the failed guards that this replica has reported. */
+  public List<Guard> getViolations() {
+    return violations;
+  }
 }

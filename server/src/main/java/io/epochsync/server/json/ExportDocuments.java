@@ -9,6 +9,7 @@ import io.epochsync.core.export.ExportEvent;
 import io.epochsync.core.export.ExportRecord;
 import io.epochsync.core.model.Hashes;
 import io.epochsync.core.model.TeamRef;
+import io.epochsync.core.patient.Basis;
 import io.epochsync.core.patient.DetachedPatient;
 import io.epochsync.core.patient.HeldMutation;
 import io.epochsync.core.patient.HeldWrite;
@@ -17,10 +18,14 @@ import io.epochsync.core.patient.PatientImage;
 import io.epochsync.core.patient.RecordSet;
 import io.epochsync.core.recovery.ExportPage;
 import io.epochsync.protocol.ByteWriter;
+import io.epochsync.protocol.Guard;
 import io.epochsync.protocol.Limits;
 import io.epochsync.protocol.Operations;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Encodes the pages of the change export. */
 public final class ExportDocuments {
@@ -119,7 +124,7 @@ public final class ExportDocuments {
         .writeNumber(entry.version())
         .writeMember(key == null ? "record" : "key", Objects.requireNonNullElse(key, entry.key()));
     if (entry.held() != null) {
-      writeHeldWrite(entry.held(), entry.operations());
+      writeHeldWrite(entry.held(), entry.operations(), entry.basis());
     } else if (!entry.user().isEmpty()) {
       output.writeMember("user", entry.user());
     }
@@ -154,18 +159,44 @@ public final class ExportDocuments {
         loadedBytes = 0;
       }
       output.writeSeparator().writeSymbol('{').writeMember("key", held.write().key());
-      writeHeldWrite(held.write(), held.operations());
+      writeHeldWrite(held.write(), held.operations(), held.basis());
       output.writeSymbol('}');
     }
     output.writeSymbol(']');
   }
 
-  private void writeHeldWrite(HeldWrite write, Operations operations) {
+  private void writeHeldWrite(HeldWrite write, Operations operations, @Nullable Basis basis) {
     output
         .writeMember("user", write.author().user())
         .writeMember("device", write.author().device())
         .writeMember("reason", write.reason().getWireName());
     EventWriter.writeOperations(output.writeName("operations"), operations);
+    if (basis != null && !basis.guards().isEmpty()) {
+      writeGuards(basis.guards(), Set.copyOf(operations.listRecords()));
+    }
+  }
+
+  /** Leaves out the guards of purged records, which are not among {@code records}. */
+  private void writeGuards(List<Guard> guards, Set<String> records) {
+    output.writeName("guards").writeSymbol('[');
+    for (Guard guard : guards) {
+      if (records.contains(guard.record()) || guard.kind() == Guard.Kind.LIMIT) {
+        output
+            .writeSeparator()
+            .writeSymbol('{')
+            .writeMember("rule", guard.rule())
+            .writeMember("check", guard.kind().getCheck())
+            .writeMember("record", guard.record());
+        if (guard.field() != null) {
+          output.writeMember("field", guard.field());
+        }
+        if (guard.lockingJson() != null) {
+          output.writeName("equals").writeRaw(guard.lockingJson().getBytes(StandardCharsets.UTF_8));
+        }
+        output.writeSymbol('}');
+      }
+    }
+    output.writeSymbol(']');
   }
 
   private JsonOutput startPatientEvent(String type, String patient, long sequence) {

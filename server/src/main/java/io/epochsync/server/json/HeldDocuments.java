@@ -177,6 +177,9 @@ public final class HeldDocuments {
     if (conflict.field() != null) {
       target.put("field", conflict.field());
     }
+    if (conflict.rule() != null) {
+      target.put("rule", conflict.rule()).put("check", conflict.check());
+    }
   }
 
   private static String formatDetail(ReleaseResult.Conflicting refusal) {
@@ -185,6 +188,15 @@ public final class HeldDocuments {
           + refusal.version();
     }
     KeyConflict first = refusal.conflicts().getFirst();
+    if (first.conflict().rule() != null) {
+      return "held write %s violates %s of rule %s in record %s; review it at version %s, then discard or overwrite"
+          .formatted(
+              first.key(),
+              first.conflict().check(),
+              first.conflict().rule(),
+              first.conflict().record(),
+              refusal.version());
+    }
     return "held write %s conflicts with a later change to record %s; review it at version %s, then discard, release or overwrite"
         .formatted(first.key(), first.conflict().record(), refusal.version());
   }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonToken;
 import io.epochsync.protocol.ConflictPolicies;
 import io.epochsync.protocol.Dependency;
 import io.epochsync.protocol.Field;
+import io.epochsync.protocol.Guards;
 import io.epochsync.protocol.Identifiers;
 import io.epochsync.protocol.Limits;
 import io.epochsync.protocol.Mutation;
@@ -185,7 +186,8 @@ final class PushParser {
             Mutation.Recovery.of(needsReview, null),
             overwriteFields.isEmpty() && wholeRecords.isEmpty()
                 ? ConflictPolicies.NONE
-                : new ConflictPolicies(overwriteFields, wholeRecords)));
+                : new ConflictPolicies(overwriteFields, wholeRecords),
+            Guards.NONE));
   }
 
   private String readTeam() {

@@ -9,6 +9,8 @@ import io.epochsync.protocol.ByteWriter;
 import io.epochsync.protocol.ConflictPolicies;
 import io.epochsync.protocol.Dependency;
 import io.epochsync.protocol.Field;
+import io.epochsync.protocol.Guard;
+import io.epochsync.protocol.Guards;
 import io.epochsync.protocol.Mutation;
 import io.epochsync.protocol.MutationResult;
 import io.epochsync.protocol.Operation;
@@ -95,6 +97,9 @@ class BinaryPushParserTest {
         Arguments.of(Mutation.of("k", "p", Operations.EMPTY), "at least one element"),
         Arguments.of(VALID.withBaseVersion(-2), "baseVersion must be"),
         Arguments.of(VALID.withRestoreId(1), "only the server may set"),
+        Arguments.of(
+            VALID.withGuards(new Guards(List.of(Guard.of(Guard.Kind.DELETE, "rule", "r")), false)),
+            "only the server may set"),
         Arguments.of(
             new Mutation("k", "p", VALID.operations(), 0, null, true, true), "requires team"),
         Arguments.of(

@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Lists one patient's held writes for a tablet. The result has no value, and no name but those that
- * the user wrote, so it need not pass the send gate.
+ * the user wrote or the write policy has, so it need not pass the send gate.
  */
 public final class AwaitingWrites {
   public static final PartitionCall<Query, Response> LIST =
@@ -138,7 +138,10 @@ public final class AwaitingWrites {
         held.size());
   }
 
-  /** A conflict in a field that the write does not name becomes one of its record. */
+  /**
+   * A conflict in a field that the write does not name becomes one of its record, unless a rule
+   * names it.
+   */
   private static List<Conflict> listOwnConflicts(ReleasePlan.Step step) {
     Set<Conflict> namedFields = new HashSet<>();
     for (OperationScanner scanner = step.held().operations().scan(); scanner.nextOperation(); ) {
@@ -150,7 +153,9 @@ public final class AwaitingWrites {
         .map(ConflictFinder.Finding::conflict)
         .map(
             conflict ->
-                namedFields.contains(conflict) ? conflict : new Conflict(conflict.record(), null))
+                conflict.rule() != null || namedFields.contains(conflict)
+                    ? conflict
+                    : conflict.omitField())
         .distinct()
         .limit(MAX_CONFLICTS_PER_WRITE)
         .toList();

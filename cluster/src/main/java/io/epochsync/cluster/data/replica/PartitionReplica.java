@@ -10,6 +10,7 @@ import io.epochsync.cluster.data.fence.AppliedIndexWaiters;
 import io.epochsync.cluster.data.fence.LeaseHolder;
 import io.epochsync.cluster.data.fence.PageMemory;
 import io.epochsync.cluster.data.fence.SendGate;
+import io.epochsync.cluster.runtime.RuleViolation;
 import io.epochsync.cluster.spi.ClusterView;
 import io.epochsync.cluster.spi.DataPlane;
 import io.epochsync.consensus.RaftGroup;
@@ -28,6 +29,7 @@ import io.epochsync.core.patient.Handoff;
 import io.epochsync.core.store.StateCaches;
 import io.epochsync.core.team.Removal;
 import io.epochsync.core.team.Team;
+import io.epochsync.protocol.Guard;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -54,6 +56,7 @@ public final class PartitionReplica implements DataPlane.Replica, PartitionListe
   final ClusterView view;
   private final PartitionTable<PartitionReplica> replicas;
   private final SharedBuilds builds;
+  private final DecisionCounter decisions;
   private final IntConsumer erasureInvalidator;
   private final Function<PartitionReplica, PartitionLeader> leaderFactory;
   private final PartitionStateMachine stateMachine;
@@ -85,6 +88,7 @@ public final class PartitionReplica implements DataPlane.Replica, PartitionListe
     this.view = view;
     this.replicas = replicas;
     this.builds = builds;
+    this.decisions = decisions;
     this.pageMemory = pageMemory;
     this.erasureInvalidator = erasureInvalidator;
     this.leaderFactory = leaderFactory;
@@ -200,6 +204,11 @@ public final class PartitionReplica implements DataPlane.Replica, PartitionListe
   @Override
   public void onDeparture(HeldListing.Entry entry) {
     departures.addDeparture(entry);
+  }
+
+  @Override
+  public void onRuleViolation(Guard guard, boolean isEnforced) {
+    decisions.countViolation(new RuleViolation(guard.rule(), guard.kind().getCheck(), isEnforced));
   }
 
   @Override
