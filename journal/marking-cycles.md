@@ -34,7 +34,17 @@ until an entry is used. Flattening one class, such as the last operation with it
 | `-XX:-G1UseAdaptiveIHOP -XX:InitiatingHeapOccupancyPercent=62`, three nodes of a later build | 592 to 607 | 830 to 876 | None |
 
 The fixed threshold leaves a quarter of the heap between cycles, which is more than a storm promotes. It is not the default, because an import overshot it by up to 15% of the heap
-with about one core for each server. A server with four cores promotes faster and has the same single marking thread, so its import may end in full collections. A full-size import must decide that.
+with about one core for each server. A server with four cores promotes faster and has the same single marking thread, so its import may end in full collections.
+
+A run with the full load for each server decided against it. Three servers with 4 cores and heaps of 6 GiB each had another threshold, through one import, backlog and storm at scale 0.25:
+
+| Threshold | Cycles | Highest use, MB | Full collections | A cycle starts in the storm |
+| --- | --- | --- | --- | --- |
+| Adaptive | 35 | 5,532 | None | At 8 s |
+| 60% | 27 | 5,492 | None | At 11 s |
+| 68% | 18 | 6,135 | One of 1.2 s, in the import | No |
+
+About 2 GB are live, and a storm promotes 0.8 GB. A threshold that avoids the storm's cycle is too high for the import, so the storm must promote less instead.
 
 ## Allocation
 
