@@ -70,6 +70,17 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: The newest backup lacks the writes of more than a minute. Check that 'epochsync backup run' is running.
+      - alert: EpochsyncFileStoreFailing
+        expr: increase(epochsync_file_store_failures_total[5m]) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: Attachments and new reference data are delayed. The node's log has the cause.
+      - alert: EpochsyncAttachmentDeletionOverdue
+        expr: max(epochsync_attachment_deletion_overdue_seconds) > 3600
+        labels: {severity: critical}
+        annotations:
+          summary: Purged attachments remain in the file store. After a restore, run 'epochsync admin attachment enable-deletion'.
       - alert: EpochsyncClosed
         expr: max(epochsync_closed) > 0
         labels: {severity: critical}

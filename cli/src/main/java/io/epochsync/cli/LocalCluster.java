@@ -331,6 +331,8 @@ public final class LocalCluster implements AutoCloseable {
     config.put("peer", Map.of("listen", getPeerAddress(node)));
     config.put("cluster", cluster);
     config.put("auth", Map.of("secretFile", "../" + SECRET_FILE));
+    config.put("files", Map.of("location", "../files"));
+    Files.createDirectories(options.directory().resolve("files"));
     if (options.tls()) {
       config.put(
           "tls",

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.epochsync.cluster.api.AdminCall;
 import io.epochsync.cluster.api.AdminService;
+import io.epochsync.cluster.api.AttachmentService;
 import io.epochsync.cluster.api.ClusterService;
 import io.epochsync.cluster.api.ExportService;
 import io.epochsync.cluster.api.HeldWriteService;
@@ -193,6 +194,10 @@ public final class ClusterNode {
 
   public HeldWriteService getHeldWriteService() {
     return getDataPlane(ClusterMode.CLOSED).getHeldWriteService();
+  }
+
+  public AttachmentService getAttachmentService() {
+    return getDataPlane(ClusterMode.CLOSED).getAttachmentService();
   }
 
   public ClusterService getClusterService() {

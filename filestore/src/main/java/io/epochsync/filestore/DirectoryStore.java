@@ -16,8 +16,13 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** A {@link FileStore} in a local or mounted directory, which the first write creates. */
-record DirectoryStore(Path root) implements FileStore {
+/**
+ * A {@link FileStore} in a local or mounted directory.
+ *
+ * @param isShared whether other writers use it at the same time. Then {@code root} must exist, so
+ *     that a missing mount does not look like an empty store. Otherwise the first write creates it.
+ */
+record DirectoryStore(Path root, boolean isShared) implements FileStore {
   @Override
   public String getLocation() {
     return root.toString();
@@ -27,7 +32,7 @@ record DirectoryStore(Path root) implements FileStore {
   public void replaceFile(String name, byte[] content) throws IOException {
     Path file = root.resolve(name);
     Files.move(writeTemporaryFile(file, content), file, StandardCopyOption.ATOMIC_MOVE);
-    DurableFiles.syncEntry(file);
+    syncEntries(file);
   }
 
   @Override
@@ -35,12 +40,16 @@ record DirectoryStore(Path root) implements FileStore {
     Path file = root.resolve(name);
     Path temporary = writeTemporaryFile(file, content);
     try {
-      // Not every mounted file system has links, so this checks for the file and then renames.
-      Files.move(temporary, file);
+      if (isShared) {
+        Files.createLink(file, temporary);
+      } else {
+        // Not every mounted file system has links, so this checks for the file and then renames.
+        Files.move(temporary, file);
+      }
     } finally {
       Files.deleteIfExists(temporary);
     }
-    DurableFiles.syncEntry(file);
+    syncEntries(file);
   }
 
   @Override
@@ -48,6 +57,7 @@ record DirectoryStore(Path root) implements FileStore {
     try {
       return Files.readAllBytes(root.resolve(name));
     } catch (NoSuchFileException _) {
+      requireSharedRoot();
       return null;
     }
   }
@@ -83,6 +93,7 @@ record DirectoryStore(Path root) implements FileStore {
     try (Stream<Path> entries = Files.list(root.resolve(directory))) {
       return entries.map(entry -> entry.getFileName().toString()).toList();
     } catch (NoSuchFileException _) {
+      requireSharedRoot();
       return List.of();
     }
   }
@@ -93,14 +104,31 @@ record DirectoryStore(Path root) implements FileStore {
       Files.deleteIfExists(root.resolve(directory).resolve(file));
     }
     if (listFiles(directory).isEmpty()) {
-      Files.deleteIfExists(root.resolve(directory));
-      DurableFiles.syncDirectory(root);
+      if (Files.deleteIfExists(root.resolve(directory))) {
+        DurableFiles.syncEntry(root.resolve(directory));
+      }
     } else {
       DurableFiles.syncDirectory(root.resolve(directory));
     }
   }
 
+  private void requireSharedRoot() throws IOException {
+    if (isShared && !Files.isDirectory(root)) {
+      throw new IOException("the directory " + root + " does not exist");
+    }
+  }
+
+  /** Another writer can have created a parent of {@code file}, and not have synced it yet. */
+  private void syncEntries(Path file) throws IOException {
+    Path entry = file;
+    do {
+      DurableFiles.syncEntry(entry);
+      entry = requireNonNull(entry.getParent());
+    } while (isShared && !entry.equals(root));
+  }
+
   private Path writeTemporaryFile(Path file, byte[] content) throws IOException {
+    requireSharedRoot();
     Path directory = DurableFiles.createDirectories(requireNonNull(file.getParent()));
     Path temporary = Files.createTempFile(directory, "unfinished", ".tmp");
     try (FileChannel channel = FileChannel.open(temporary, StandardOpenOption.WRITE)) {

@@ -7,18 +7,31 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.services.s3.S3Client;
 
-/** Files in directories of one level, each named {@code directory/file}. Thread-safe. */
+/** Files in directories, each named {@code directory/file}. Thread-safe. */
 public interface FileStore extends AutoCloseable {
   /** Opens {@code target}, which is a directory or {@code s3://BUCKET/PREFIX}. */
   static FileStore open(String target) throws IOException {
-    if (target.startsWith(S3Store.SCHEME)) {
-      return S3Store.open(target, S3Client.builder());
-    }
+    return target.startsWith(S3Store.SCHEME)
+        ? S3Store.open(target, S3Client.builder())
+        : new DirectoryStore(parseDirectory(target), false);
+  }
+
+  /**
+   * As {@link #open}, for many writers without a lock. A call is not repeated during an outage. A
+   * directory must exist, and support hard links.
+   */
+  static FileStore openShared(String target) throws IOException {
+    return target.startsWith(S3Store.SCHEME)
+        ? S3Store.openShared(target, S3Client.builder())
+        : new DirectoryStore(parseDirectory(target), true);
+  }
+
+  private static Path parseDirectory(String target) {
     if (target.contains("://")) {
       throw new IllegalArgumentException(
           "the target is " + target + ", expected a directory or s3://BUCKET/PREFIX");
     }
-    return new DirectoryStore(Path.of(target).toAbsolutePath().normalize());
+    return Path.of(target).toAbsolutePath().normalize();
   }
 
   /** Returns the absolute path or the URL of the store. */
@@ -54,7 +67,10 @@ public interface FileStore extends AutoCloseable {
 
   List<String> listDirectories() throws IOException;
 
-  /** Returns the names of the files, without {@code directory}. */
+  /**
+   * Returns the names of the files, without {@code directory}. A subdirectory appears as its name,
+   * or as the paths of its files.
+   */
   List<String> listFiles(String directory) throws IOException;
 
   /** Deletes {@code files}, each if it exists. A directory ends with its last file. */

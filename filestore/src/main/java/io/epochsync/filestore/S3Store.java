@@ -39,8 +39,18 @@ record S3Store(
   private static final int PRECONDITION_FAILED = 412;
   private static final Duration LEASE_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration RETRY_TIMEOUT = Duration.ofMinutes(10);
+  private static final Duration SHARED_CALL_TIMEOUT = Duration.ofSeconds(30);
 
   static FileStore open(String target, S3ClientBuilder builder) throws IOException {
+    return new GuardedStore(createStore(target, builder, null), RETRY_TIMEOUT);
+  }
+
+  static FileStore openShared(String target, S3ClientBuilder builder) throws IOException {
+    return createStore(target, builder, SHARED_CALL_TIMEOUT);
+  }
+
+  private static S3Store createStore(
+      String target, S3ClientBuilder builder, @Nullable Duration callTimeout) throws IOException {
     String[] parts = target.substring(SCHEME.length()).replaceAll("/+$", "").split("/", 2);
     if (parts[0].isEmpty()) {
       throw new IllegalArgumentException("the target " + target + " names no bucket");
@@ -52,7 +62,9 @@ record S3Store(
       S3Failures failures = new S3Failures();
       S3Client client =
           builder
-              .overrideConfiguration(settings -> settings.addExecutionInterceptor(failures))
+              .overrideConfiguration(
+                  settings ->
+                      settings.addExecutionInterceptor(failures).apiCallTimeout(callTimeout))
               .forcePathStyle(isCustom)
               .requestChecksumCalculation(
                   isCustom
@@ -60,8 +72,7 @@ record S3Store(
                       : RequestChecksumCalculation.WHEN_SUPPORTED)
               .build();
       String prefix = parts.length == 1 ? "" : parts[1] + "/";
-      return new GuardedStore(
-          new S3Store(client, failures, parts[0], prefix, new AtomicBoolean()), RETRY_TIMEOUT);
+      return new S3Store(client, failures, parts[0], prefix, new AtomicBoolean());
     } catch (SdkException e) {
       throw new IOException("cannot open " + target + ": " + e.getMessage(), e);
     }

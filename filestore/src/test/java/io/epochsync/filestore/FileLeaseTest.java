@@ -27,7 +27,7 @@ class FileLeaseTest {
 
   @BeforeEach
   void createStore(@TempDir Path directory) {
-    store = new DirectoryStore(directory);
+    store = new DirectoryStore(directory, false);
   }
 
   @Test

@@ -37,7 +37,9 @@ public enum ErrorCode implements WireName {
   /** The push names a history that a restore has ended. Replay, and then push again. */
   HISTORY_CHANGED(409),
   /** A legal hold blocks the purge. Repeat it with a new key after the release of the hold. */
-  LEGAL_HOLD(409);
+  LEGAL_HOLD(409),
+  /** The record exists, but its author has not uploaded the chunk yet. Ask again later. */
+  ATTACHMENT_PENDING(409);
 
   private final int httpStatus;
 

@@ -25,6 +25,12 @@ public final class Limits {
   public static final int MAX_PAGE_BYTES = 8 << 20;
   public static final int DEFAULT_PAGE_BYTES = 1 << 20;
 
+  public static final int MAX_REFERENCE_COLLECTIONS = 64;
+  public static final int MAX_REFERENCE_BYTES = 64 << 20;
+
+  /** JavaScript represents every integer up to this exactly. */
+  public static final long MAX_REFERENCE_VERSION = (1L << 53) - 1;
+
   /** The largest frame payload, and the largest decompressed section of one. */
   public static final int MAX_FRAME_BYTES = 80 << 20;
 

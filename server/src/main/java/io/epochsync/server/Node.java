@@ -16,10 +16,12 @@ import io.epochsync.consensus.netty.PeerTls;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.FileDisk;
 import io.epochsync.consensus.runtime.WarmUpThreads;
+import io.epochsync.filestore.FileStore;
 import io.epochsync.server.api.ApiRoutes;
 import io.epochsync.server.api.Services;
 import io.epochsync.server.auth.Authenticator;
 import io.epochsync.server.config.NodeConfig;
+import io.epochsync.server.files.FileServices;
 import io.epochsync.server.http.HttpServer;
 import io.epochsync.server.http.KernelCheck;
 import io.epochsync.server.tls.TlsContexts;
@@ -324,6 +326,8 @@ public final class Node implements AutoCloseable {
             clusterNode::getReportService,
             clusterNode::getHeldWriteService,
             clusterNode::getExportService,
+            clusterNode::getAttachmentService,
+            startFileServices(clusterNode),
             clusterNode::getClusterService,
             clusterNode::authorizeOperator,
             readiness,
@@ -342,6 +346,19 @@ public final class Node implements AutoCloseable {
             new HttpServer(
                 config, ApiRoutes.createRoutes(services, registry, workers), dependencies))
         .listen(config.client().listen());
+  }
+
+  private @Nullable FileServices startFileServices(ClusterNode clusterNode) throws IOException {
+    String location = config.files().location();
+    return location == null
+        ? null
+        : addResource(
+            new FileServices(
+                FileStore.openShared(location),
+                config.files(),
+                memory,
+                clusterNode::getAttachmentService,
+                registry));
   }
 
   private static Readiness getReadiness(ClusterNode clusterNode, Authenticator authenticator) {

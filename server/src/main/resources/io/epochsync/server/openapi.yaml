@@ -324,6 +324,146 @@ paths:
           content:
             application/json: {schema: {$ref: "#/components/schemas/DirectoryList"}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/reference:
+    get:
+      operationId: listReferenceData
+      summary: List the collections in the node's cache
+      security: [{token: ["device"]}, {token: ["admin:access"]}, {token: ["admin:read"]}, {token: ["admin:write"]}, {token: ["admin:purge"]}, {token: ["admin:legal-hold"]}, {token: ["admin:export"]}, {token: ["admin:cluster"]}, {token: ["review:TEAM"]}]
+      responses:
+        "200":
+          description: Success
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/ReferenceList"}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/reference/{name}:
+    parameters:
+      - $ref: "#/components/parameters/name"
+    get:
+      operationId: getReferenceData
+      summary: Read the highest version of a collection, with Content-Encoding gzip
+      security: [{token: ["device"]}, {token: ["admin:access"]}, {token: ["admin:read"]}, {token: ["admin:write"]}, {token: ["admin:purge"]}, {token: ["admin:legal-hold"]}, {token: ["admin:export"]}, {token: ["admin:cluster"]}, {token: ["review:TEAM"]}]
+      responses:
+        "200":
+          description: Success
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/ReferenceDocument"}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/admin/reference:
+    get:
+      operationId: listStoredReferenceData
+      summary: List the collections in the file store
+      security: [{token: ["admin:read"]}, {token: ["admin:write"]}]
+      responses:
+        "200":
+          description: Success
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/ReferenceList"}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/admin/reference/{name}:
+    parameters:
+      - $ref: "#/components/parameters/name"
+    put:
+      operationId: publishReferenceData
+      summary: Publish a version of a collection
+      security: [{token: ["admin:write"]}]
+      parameters: [{$ref: "#/components/parameters/idempotencyKey"}, {$ref: "#/components/parameters/requestExpires"}]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/ReferenceDocument"}}}
+      responses:
+        "200":
+          description: Success
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/ReferenceSummary"}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/patients/{patient}/attachments/{record}:
+    parameters:
+      - $ref: "#/components/parameters/patient"
+      - $ref: "#/components/parameters/record"
+    get:
+      operationId: listUploadedChunks
+      summary: List the stored chunks of an attachment, to resume its upload
+      security: [{token: ["device"]}, {token: ["admin:write"]}]
+      parameters: [{$ref: "#/components/parameters/writeKey"}, {$ref: "#/components/parameters/keyHash"}]
+      responses:
+        "200":
+          description: Success
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/ChunkList"}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/patients/{patient}/attachments/{record}/chunks/{index}:
+    parameters:
+      - $ref: "#/components/parameters/patient"
+      - $ref: "#/components/parameters/record"
+      - $ref: "#/components/parameters/index"
+    put:
+      operationId: uploadChunk
+      summary: Store a chunk of an attachment
+      security: [{token: ["device"]}, {token: ["admin:write"]}]
+      parameters: [{$ref: "#/components/parameters/writeKey"}, {$ref: "#/components/parameters/keyHash"}]
+      requestBody:
+        required: true
+        content: {application/octet-stream: {}}
+      responses:
+        "200":
+          description: Success
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/StoredChunk"}}
+        default: {$ref: "#/components/responses/Problem"}
+    get:
+      operationId: downloadChunk
+      summary: Read a chunk of an attachment
+      security: [{token: ["device"]}]
+      parameters: [{$ref: "#/components/parameters/keyHash"}]
+      responses:
+        "200":
+          description: Success
+          content:
+            application/octet-stream: {}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/admin/patients/{patient}/attachments/{record}:
+    parameters:
+      - $ref: "#/components/parameters/patient"
+      - $ref: "#/components/parameters/record"
+    get:
+      operationId: listChunks
+      summary: List the stored chunks of a record's or a held write's attachment
+      security: [{token: ["admin:read"]}, {token: ["review:TEAM"]}]
+      parameters: [{$ref: "#/components/parameters/writeKey"}, {$ref: "#/components/parameters/keyHash"}]
+      responses:
+        "200":
+          description: Success
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/ChunkList"}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/admin/patients/{patient}/attachments/{record}/chunks/{index}:
+    parameters:
+      - $ref: "#/components/parameters/patient"
+      - $ref: "#/components/parameters/record"
+      - $ref: "#/components/parameters/index"
+    get:
+      operationId: reviewChunk
+      summary: Read a chunk of a record's or a held write's attachment
+      security: [{token: ["admin:read"]}, {token: ["review:TEAM"]}]
+      parameters: [{$ref: "#/components/parameters/writeKey"}, {$ref: "#/components/parameters/keyHash"}]
+      responses:
+        "200":
+          description: Success
+          content:
+            application/octet-stream: {}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/admin/attachment-deletion:
+    put:
+      operationId: enableAttachmentDeletion
+      summary: Let the purges of a restored cluster delete attachments
+      security: [{token: ["admin:cluster"]}]
+      parameters: [{$ref: "#/components/parameters/idempotencyKey"}, {$ref: "#/components/parameters/requestExpires"}]
+      responses:
+        "200":
+          description: Success
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/AttachmentDeletion"}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/admin/patients/{patient}/legal-hold:
     parameters:
       - $ref: "#/components/parameters/patient"
@@ -1034,6 +1174,11 @@ components:
     patient: {name: patient, in: path, required: true, schema: {$ref: "#/components/schemas/Id"}}
     key: {name: key, in: path, required: true, schema: {$ref: "#/components/schemas/Id"}}
     purge: {name: purge, in: path, required: true, schema: {$ref: "#/components/schemas/Id"}}
+    name: {name: name, in: path, required: true, schema: {$ref: "#/components/schemas/Id"}}
+    record: {name: record, in: path, required: true, schema: {$ref: "#/components/schemas/Id"}}
+    index: {name: index, in: path, required: true, schema: {type: integer, minimum: 0, maximum: 255}}
+    writeKey: {name: key, in: query, description: The write that has the descriptor if it is held or discarded., schema: {$ref: "#/components/schemas/Id"}}
+    keyHash: {name: keyHash, in: query, description: The SHA-256 of the text of `encryptionKey`. Another attachment gets 404., schema: {type: string}}
     node: {name: node, in: path, required: true, schema: {type: integer, minimum: 0}}
     idempotencyKey: {name: Idempotency-Key, in: header, description: A repeat with this key gets the original result., schema: {$ref: "#/components/schemas/Id"}}
     requestExpires: {name: Request-Expires, in: header, description: The request does not start after this time., schema: {$ref: "#/components/schemas/Time"}}
@@ -1068,7 +1213,7 @@ components:
       required: [status, code, detail]
       properties:
         status: {type: integer}
-        code: {enum: [invalid_request, unauthenticated, forbidden, not_found, method_not_allowed, unsupported_encoding, patient_purged, legal_hold, conflict, incomplete_group, export_cursor_expired, history_changed, request_expired, key_reused, too_large, wrong_node, unavailable, overloaded]}
+        code: {enum: [invalid_request, unauthenticated, forbidden, not_found, method_not_allowed, unsupported_encoding, patient_purged, legal_hold, attachment_pending, conflict, incomplete_group, export_cursor_expired, history_changed, request_expired, key_reused, too_large, wrong_node, unavailable, overloaded]}
         detail: {type: string}
         serverTime: {$ref: "#/components/schemas/Time"}
         replicas: {type: array, items: {type: string}}
@@ -1662,8 +1807,45 @@ components:
         fencedAt: {$ref: "#/components/schemas/Time"}
         erasedAt: {anyOf: [{$ref: "#/components/schemas/Time"}, {type: "null"}]}
         backupsExpireAt: {type: [string, "null"], format: date-time, description: When the last backup that can have the data expires.}
+        attachmentsDeletedAt: {type: [string, "null"], format: date-time, description: When the file store had no attachment of the purged records any more.}
         pendingReplicas: {type: array, items: {type: integer}}
         pendingDevices: {type: array, items: {$ref: "#/components/schemas/Device"}}
+    ReferenceDocument:
+      type: object
+      required: [version, content]
+      properties:
+        version: {type: integer, format: int64, minimum: 1, maximum: 9007199254740991}
+        content: {description: Any value but null.}
+      examples:
+        - {version: 1, content: [{name: warfarin}]}
+    ReferenceSummary:
+      type: object
+      required: [name, version, bytes]
+      properties:
+        name: {$ref: "#/components/schemas/Id"}
+        version: {type: integer, format: int64}
+        bytes: {type: integer, description: The size before compression.}
+    ReferenceList:
+      type: object
+      required: [collections]
+      properties:
+        collections: {type: array, items: {$ref: "#/components/schemas/ReferenceSummary"}}
+    ChunkList:
+      type: object
+      required: [chunkCount, chunks]
+      properties:
+        chunkCount: {type: integer}
+        chunks: {type: array, items: {type: integer}, description: The indexes of the stored chunks.}
+    StoredChunk:
+      type: object
+      required: [index]
+      properties:
+        index: {type: integer}
+    AttachmentDeletion:
+      type: object
+      required: [isEnabled]
+      properties:
+        isEnabled: {type: boolean}
     SweepResult:
       type: object
       required: [changed, pendingPurges]

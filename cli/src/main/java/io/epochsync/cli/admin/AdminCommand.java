@@ -15,6 +15,8 @@ import picocli.CommandLine.ScopeType;
       DeviceCommands.class,
       PatientCommands.class,
       HeldCommands.class,
+      AttachmentCommands.class,
+      ReferenceCommands.class,
       PurgeCommands.class,
       LegalHoldCommands.class,
       AuditCommand.class,

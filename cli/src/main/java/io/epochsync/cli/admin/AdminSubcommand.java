@@ -108,7 +108,7 @@ abstract class AdminSubcommand {
 
   /** A query parameter of a listing. */
   record Filter(String name, @Nullable String value) {
-    private String encode() {
+    String encode() {
       return value == null
           ? ""
           : "&" + name + "=" + URLEncoder.encode(value, StandardCharsets.UTF_8);

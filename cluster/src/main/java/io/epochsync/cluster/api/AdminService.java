@@ -56,7 +56,8 @@ public interface AdminService {
       Purge purge,
       List<Integer> pendingReplicas,
       List<DeviceSync> pendingDevices,
-      @Nullable Long backupExpiryMillis) {}
+      @Nullable Long backupExpiryMillis,
+      @Nullable Long attachmentDeletionMillis) {}
 
   /**
    * Part of a list. {@code next} is the {@code after} of the next part, or null at the end. {@code

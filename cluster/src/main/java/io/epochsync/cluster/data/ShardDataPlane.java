@@ -1,13 +1,13 @@
 package io.epochsync.cluster.data;
 
 import io.epochsync.cluster.api.AdminService;
+import io.epochsync.cluster.api.AttachmentService;
 import io.epochsync.cluster.api.ExportService;
-import io.epochsync.cluster.api.GatedResponse;
 import io.epochsync.cluster.api.HeldWriteService;
-import io.epochsync.cluster.api.HeldWriteService.Reviewer;
 import io.epochsync.cluster.api.ReportService;
 import io.epochsync.cluster.api.ResponseChannel;
 import io.epochsync.cluster.api.SyncService;
+import io.epochsync.cluster.data.admin.Attachments;
 import io.epochsync.cluster.data.admin.AuditTrail;
 import io.epochsync.cluster.data.admin.AwaitingWrites;
 import io.epochsync.cluster.data.admin.DeviceLookup;
@@ -93,18 +93,14 @@ import io.epochsync.core.export.BackupCatalog;
 import io.epochsync.core.memory.NativeMemory;
 import io.epochsync.core.model.Hashes;
 import io.epochsync.core.model.PartitionTable;
-import io.epochsync.core.patient.Assignment;
-import io.epochsync.core.patient.PatientImage;
 import io.epochsync.core.patient.WriteView;
 import io.epochsync.core.store.StateCaches;
 import io.epochsync.core.store.Store;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Assembles the data plane of one shard. Create it on the shard's loop. */
 final class ShardDataPlane implements DataPlane {
@@ -140,6 +136,8 @@ final class ShardDataPlane implements DataPlane {
           HeldWrites.READ_ACCESS,
           ReviewerFence.READ_REVIEWER,
           AwaitingWrites.LIST,
+          Attachments.FIND_DESCRIPTOR,
+          Attachments.CHECK_PURGE,
           LateNoteCheck.CHECK,
           LateNoteCheck.READ_SETTING,
           ReviewHistory.CONFIRM,
@@ -154,6 +152,7 @@ final class ShardDataPlane implements DataPlane {
           Purges.READ,
           Purges.FIND_ORIGINAL,
           Purges.FIND_BACKUP_EXPIRY,
+          Purges.FIND_ATTACHMENT_DELETION,
           PurgeListing.LIST,
           AuditTrail.LIST,
           DeviceConfirmations.LIST_PENDING,
@@ -198,7 +197,8 @@ final class ShardDataPlane implements DataPlane {
   private final TeamWatchers.WaiterTotal shardWaiters = new TeamWatchers.WaiterTotal();
   private final AdminService adminService;
   private final ReportService reportService;
-  private final HeldWriteService heldWriteService;
+  private final HeldWrites heldWriteService;
+  private final Attachments attachments;
   private final ExportService exportService;
 
   ShardDataPlane(DataPlanes dataPlanes, RaftHost host, ClusterView view, DataPlaneConfig config) {
@@ -323,6 +323,16 @@ final class ShardDataPlane implements DataPlane {
             adminRouter,
             directories,
             this::createPatientRead);
+    attachments =
+        new Attachments(
+            shard,
+            view,
+            replicas,
+            router,
+            directories,
+            heldWriteService,
+            this::createPatientRead,
+            index -> dataPlanes.getPlane(index).attachments);
     exportService =
         new NodeExportService(
             loop, view, router, adminRouter, this::createExportRead, this::getOwnerExports);
@@ -414,6 +424,11 @@ final class ShardDataPlane implements DataPlane {
   @Override
   public HeldWriteService getHeldWriteService() {
     return heldWriteService;
+  }
+
+  @Override
+  public AttachmentService getAttachmentService() {
+    return attachments;
   }
 
   @Override
@@ -530,11 +545,7 @@ final class ShardDataPlane implements DataPlane {
         .map(replica -> replica.getGroup().getStatus());
   }
 
-  private PatientRead createPatientRead(
-      String patient,
-      @Nullable Reviewer reviewer,
-      ResponseChannel channel,
-      BiFunction<Assignment, PatientImage, GatedResponse> extractor) {
+  private PatientRead createPatientRead(PatientRead.Query query, ResponseChannel channel) {
     return new PatientRead(
         shard,
         loop,
@@ -544,10 +555,8 @@ final class ShardDataPlane implements DataPlane {
         suspensions,
         pageMemory,
         this::getOwnerReads,
-        patient,
-        reviewer,
-        channel,
-        extractor);
+        query,
+        channel);
   }
 
   private ExportRead createExportRead(ExportService.PageEncoder encoder, ResponseChannel channel) {

@@ -92,6 +92,11 @@ public final class RpcTypes {
 
   public static final int CONFIRM_POSITION = 107;
 
+  // Attachments.
+  public static final int FIND_ATTACHMENT = 230;
+  public static final int CHECK_RECORD_PURGE = 231;
+  public static final int FIND_ATTACHMENT_DELETION = 232;
+
   // Export, backup and restore.
   public static final int START_SNAPSHOT = 112;
   public static final int FIND_BACKUP_EXPIRY = 113;

@@ -1,6 +1,7 @@
 package io.epochsync.cluster.spi;
 
 import io.epochsync.cluster.api.AdminService;
+import io.epochsync.cluster.api.AttachmentService;
 import io.epochsync.cluster.api.ExportService;
 import io.epochsync.cluster.api.HeldWriteService;
 import io.epochsync.cluster.api.ReportService;
@@ -77,6 +78,9 @@ public interface DataPlane {
 
   /** Any thread may call this method. */
   ExportService getExportService();
+
+  /** Any thread may call this method. */
+  AttachmentService getAttachmentService();
 
   /** Returns whether catch-ups or imports wait, or a reassignment wave is running. */
   default boolean hasBulkLoad() {

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.epochsync.cluster.ClusterNode;
 import io.epochsync.cluster.api.AdminService;
+import io.epochsync.cluster.api.AttachmentService;
 import io.epochsync.cluster.api.ClusterService;
 import io.epochsync.cluster.api.ExportService;
 import io.epochsync.cluster.api.HeldWriteService;
@@ -234,6 +235,11 @@ final class TestNode implements DataPlane {
 
   @Override
   public ExportService getExportService() {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public AttachmentService getAttachmentService() {
     throw new UnsupportedOperationException();
   }
 

@@ -262,6 +262,12 @@ public sealed interface Command {
   @Tag(0xC02A)
   record AdvancePurges(long purgeCount, Purge.Stage stage) implements Command {}
 
+  /**
+   * Records that the attachments of the directory's first {@code purgeCount} purges are deleted.
+   */
+  @Tag(0xA77D)
+  record RecordAttachmentDeletion(long purgeCount) implements Command {}
+
   /** Replaces the list of nodes whose old disks have brought erased data back. */
   @Tag(0x0EF1)
   record SetOldDisks(List<Integer> nodes) implements Command {}

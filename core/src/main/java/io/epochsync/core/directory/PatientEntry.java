@@ -52,6 +52,12 @@ public record PatientEntry(
     return assignment.teams().contains(team) || formerTeams.contains(team);
   }
 
+  /** Returns whether a current or former team of {@code user} is or was one of the patient. */
+  public boolean wasAccessibleTo(UserEntry user) {
+    return user.teams().stream().anyMatch(this::hasEverHadTeam)
+        || user.formerTeams().stream().anyMatch(this::hasEverHadTeam);
+  }
+
   public List<TeamRef> getCurrentAndFormerTeams() {
     return Lists.union(assignment.teams(), formerTeams);
   }

@@ -47,6 +47,8 @@ public final class PurgeLedger {
   /** The ID itself, its two lists in the purge's row, and its audit event. */
   private static final int COPIES_PER_RECORD = 4;
 
+  public final AttachmentDeletions attachments;
+
   private final CachedStore store;
   private final Map<String, PagedMap<Key, RowValue<Key>>> indexesByName = new HashMap<>();
   private final PagedMap<Key, RowValue<Key>> idIndex;
@@ -86,6 +88,7 @@ public final class PurgeLedger {
     timeIndex = createIndex("time");
     missingRecordIndex = createIndex("missing");
     aliasIndex = createIndex("alias");
+    attachments = new AttachmentDeletions(store);
   }
 
   public long getPurgeCount() {
@@ -203,7 +206,13 @@ public final class PurgeLedger {
   }
 
   void load(Store source) {
-    PagedMap.loadBoundaries(source, Table.PURGE, name -> requireNonNull(indexesByName.get(name)));
+    PagedMap.loadBoundaries(
+        source,
+        Table.PURGE,
+        name ->
+            name.equals(AttachmentDeletions.INDEX_NAME)
+                ? attachments.steps
+                : requireNonNull(indexesByName.get(name)));
     Table.PURGE_HEAD.loadRows(source, HEAD_CODEC, head -> purgeCount = head.purgeCount);
     Table.OLD_DISKS.loadRows(source, OLD_DISKS_CODEC, disks -> oldDiskNodes = disks.nodes);
     Table.UNERASED_PURGE.loadRows(

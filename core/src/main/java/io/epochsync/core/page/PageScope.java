@@ -19,9 +19,12 @@ public record PageScope(
     Set<String> patients,
     long fromOffset,
     long toOffset) {
-  /** Returns the scope of an administrator's read of {@code patient}. */
-  public static PageScope ofPatient(Team team, String patient) {
-    return new PageScope(team, null, team.getAccessEpoch(), Set.of(patient), 0, 0);
+  /**
+   * Returns the scope of a read of {@code patient}, whose {@code reader} is null for an
+   * administrator.
+   */
+  public static PageScope ofPatient(Team team, @Nullable Author reader, String patient) {
+    return new PageScope(team, reader, team.getAccessEpoch(), Set.of(patient), 0, 0);
   }
 
   public boolean hasRecordData() {

@@ -72,6 +72,9 @@ record CommandPrefetcher(
       case Command.Restore restore -> restore.items().forEach(this::prefetchItem);
       case Command.SubmitCall call -> prefetchCommand(call.submit());
       case Command.CompleteFence complete -> prefetchTarget(complete.fence().target());
+      case Command.RecordAttachmentDeletion _ ->
+          partition.store.attempt(
+              prefetch, partition.getDirectory().getPurgeLedger().attachments::getPurgeCount);
       case Command.RecordSyncs record -> prefetchCommand(record.toPulls());
       case Command.RecordPulls record -> record.syncs().forEach(this::prefetchDevice);
       case Command.Push _,

@@ -47,7 +47,7 @@ final class AccessLogTest {
 
   @Test
   void recentCursorsAndFeedFiltersReadNoPage() {
-    PageScope oldScope = PageScope.ofPatient(cluster.getTeam(NORTH), "p1");
+    PageScope oldScope = PageScope.ofPatient(cluster.getTeam(NORTH), null, "p1");
     cluster.assignPatient("p1", SOUTH);
     cluster.assignPatient("p2", NORTH);
     cluster.purgePatient("p2", listRecords(300).toArray(String[]::new));

@@ -35,6 +35,8 @@ public final class ApiRoutes {
             new ErasureRoutes(services).getRoutes(),
             new ExportRoutes(services.export()).getRoutes(),
             new BackupRoutes(services).getRoutes(),
+            new ReferenceRoutes(services.files()).getRoutes(),
+            new AttachmentRoutes(services.attachments(), services.files()).getRoutes(),
             new ReportRoutes(services).getRoutes(),
             new ClusterRoutes(services.cluster(), services.admin(), services.operatorCheck())
                 .getRoutes(),

@@ -69,6 +69,11 @@ final class ErasureRoutes {
                                             Math.max(
                                                 System.currentTimeMillis(),
                                                 status.backupExpiryMillis())))
+                                .put(
+                                    "attachmentsDeletedAt",
+                                    status.attachmentDeletionMillis() == null
+                                        ? null
+                                        : Documents.formatTime(status.attachmentDeletionMillis()))
                                 .putPOJO("pendingReplicas", status.pendingReplicas()),
                             status.pendingDevices())));
   }

@@ -1,6 +1,7 @@
 package io.epochsync.server.api;
 
 import io.epochsync.cluster.api.AdminService;
+import io.epochsync.cluster.api.AttachmentService;
 import io.epochsync.cluster.api.ClusterService;
 import io.epochsync.cluster.api.ExportService;
 import io.epochsync.cluster.api.HeldWriteService;
@@ -8,14 +9,17 @@ import io.epochsync.cluster.api.ReportService;
 import io.epochsync.cluster.api.SyncService;
 import io.epochsync.cluster.runtime.Readiness;
 import io.epochsync.protocol.ApiException;
+import io.epochsync.server.files.FileServices;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the routes call. A supplier throws {@link ApiException} while the node has not joined its
  * cluster, so it is called for each request.
  *
+ * @param files null if the node has no file store
  * @param operatorCheck does what {@link AdminService#authorizeOperator} does, also while the node
  *     refuses calls for data
  */
@@ -25,6 +29,8 @@ public record Services(
     Supplier<ReportService> reports,
     Supplier<HeldWriteService> heldWrites,
     Supplier<ExportService> export,
+    Supplier<AttachmentService> attachments,
+    @Nullable FileServices files,
     Supplier<ClusterService> cluster,
     OperatorCheck operatorCheck,
     Supplier<Readiness> readiness,

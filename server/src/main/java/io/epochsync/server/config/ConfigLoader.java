@@ -54,6 +54,7 @@ public final class ConfigLoader {
         throw new ConfigException(file + ": expected a YAML mapping");
       }
       overrides.applyTo(content);
+      resolveFileLocation(content, directory);
       if (!content.hasNonNull("nodeId")) {
         throw new ConfigException(file + ": nodeId is required");
       }
@@ -76,6 +77,16 @@ public final class ConfigLoader {
       throws IOException {
     MAPPER.writeValue(
         file.toFile(), merge(MAPPER.valueToTree(content), MAPPER.valueToTree(overrides)));
+  }
+
+  /** The location is text, because it can be a URL. */
+  private static void resolveFileLocation(ObjectNode content, Path directory) {
+    if (content.get("files") instanceof ObjectNode files && files.hasNonNull("location")) {
+      JsonNode location = files.get("location");
+      if (location.isValueNode() && !location.asText().contains("://")) {
+        files.put("location", directory.resolve(location.asText()).normalize().toString());
+      }
+    }
   }
 
   /** YAML 1.1 reads 010 as 8. */

@@ -39,6 +39,7 @@ public record NodeConfig(
     Cors cors,
     Limits limits,
     Threads threads,
+    FileSettings files,
     @Nullable Boolean warmUp) {
 
   public NodeConfig {
@@ -243,6 +244,27 @@ public record NodeConfig(
         throw new ConfigException(
             "tls.clientCertificateFile and tls.clientKeyFile must be set together");
       }
+    }
+  }
+
+  /**
+   * The file store of reference data and attachments.
+   *
+   * @param location a directory that all nodes share, {@code s3://BUCKET/PREFIX}, or null for none
+   */
+  public record FileSettings(
+      @Nullable String location,
+      int pollSeconds,
+      int deletionDelaySeconds,
+      int uploadMegabytesPerDevicePerDay) {
+    public FileSettings {
+      if (location != null && location.contains("://") && !location.matches("s3://[^/]+(/.*)?")) {
+        throw new ConfigException(
+            "files.location is '" + location + "', expected a directory or s3://BUCKET/PREFIX");
+      }
+      requireRange("files.pollSeconds", pollSeconds, 1, 3600);
+      requireRange("files.deletionDelaySeconds", deletionDelaySeconds, 0, 86_400);
+      requireAtLeast("files.uploadMegabytesPerDevicePerDay", uploadMegabytesPerDevicePerDay, 1);
     }
   }
 

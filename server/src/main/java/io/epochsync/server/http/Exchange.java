@@ -124,6 +124,10 @@ final class Exchange {
             response.status(),
             response.contentType(),
             response.headers() + "content-length: " + content.length + "\r\n");
+    if (response.isShared() && !omitsResponseBody) {
+      connection.getWriter().writeShared(this::completeResponse, head, content);
+      return;
+    }
     connection
         .getWriter()
         .writeUnguarded(this::completeResponse, head, omitsResponseBody ? NO_BYTES : content);

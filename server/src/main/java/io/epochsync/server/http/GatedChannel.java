@@ -33,6 +33,11 @@ final class GatedChannel implements ResponseChannel {
   private static final int MAX_FRAMING_BYTES = 1 << 10;
 
   private static final String CHUNKED_HEADER = "transfer-encoding: chunked\r\n";
+
+  /** A document can have a user's bytes, which no browser may run. */
+  private static final String DOCUMENT_HEADERS =
+      "x-content-type-options: nosniff\r\ncontent-disposition: attachment\r\ncontent-security-policy: sandbox\r\n";
+
   private static final byte[] CHUNK_END = "\r\n".getBytes(StandardCharsets.US_ASCII);
   private static final byte[] LAST_CHUNK = "0\r\n\r\n".getBytes(StandardCharsets.US_ASCII);
 
@@ -242,11 +247,11 @@ final class GatedChannel implements ResponseChannel {
             transmission.getResponse() instanceof GatedResponse.Frames frames
                 ? frames.pageClass()
                 : null);
-    addFraming(
-        buffers,
-        transmission.getResponse() instanceof GatedResponse.Document document
-            ? document.mediaType()
-            : mediaType);
+    if (transmission.getResponse() instanceof GatedResponse.Document document) {
+      addFraming(buffers, document.mediaType(), DOCUMENT_HEADERS);
+    } else {
+      addFraming(buffers, mediaType, "");
+    }
     Runnable onWritten =
         isComplete
             ? this::completeCurrent
@@ -260,14 +265,15 @@ final class GatedChannel implements ResponseChannel {
         .writeGuarded(new ResponseWriter.Output(buffers, guard, isComplete, onWritten));
   }
 
-  private void addFraming(Deque<OutputPart> buffers, String contentType) {
+  private void addFraming(Deque<OutputPart> buffers, String contentType, String headers) {
     long byteCount = ResponseWriter.countBytes(buffers);
     buffers.addFirst(
         OutputPart.of((Long.toHexString(byteCount) + "\r\n").getBytes(StandardCharsets.US_ASCII)));
     buffers.add(OutputPart.of(CHUNK_END));
     if (!isHeadWritten) {
       isHeadWritten = true;
-      buffers.addFirst(OutputPart.of(exchange.startResponse(200, contentType, formatHeaders())));
+      buffers.addFirst(
+          OutputPart.of(exchange.startResponse(200, contentType, headers + formatHeaders())));
     }
     if (isEnded) {
       buffers.add(OutputPart.of(LAST_CHUNK));

@@ -16,18 +16,28 @@ import java.util.function.Supplier;
  * @param headers further header lines, each ending in CRLF
  * @param body called once, on an I/O thread, so that the state thread encodes nothing
  * @param closesConnection whether a client behind a load balancer should try another node
+ * @param isShared see {@link #createShared}
  */
 public record Response(
     int status,
     String contentType,
     String headers,
     Supplier<byte[]> body,
-    boolean closesConnection) {
+    boolean closesConnection,
+    boolean isShared) {
   public static final String JSON = "application/json";
   public static final String PROBLEM_JSON = "application/problem+json";
 
   public Response(int status, String contentType, String headers, Supplier<byte[]> body) {
-    this(status, contentType, headers, body, false);
+    this(status, contentType, headers, body, false, false);
+  }
+
+  /**
+   * Returns status 200 with JSON that a cache holds for all readers. It takes no response memory,
+   * and waits behind pages.
+   */
+  public static Response createShared(String headers, byte[] body) {
+    return new Response(200, JSON, headers, () -> body, false, true);
   }
 
   /** Returns status 200 with the JSON text that {@code encoder} supplies. */
@@ -59,7 +69,12 @@ public record Response(
 
   Response withHeader(String name, String value) {
     return new Response(
-        status, contentType, headers + name + ": " + value + "\r\n", body, closesConnection);
+        status,
+        contentType,
+        headers + name + ": " + value + "\r\n",
+        body,
+        closesConnection,
+        isShared);
   }
 
   /** Returns the problem response for {@code failure}, and logs it unless it is a refusal. */
@@ -79,6 +94,7 @@ public record Response(
         PROBLEM_JSON,
         headers,
         () -> Documents.encodeProblem(error),
-        error.getCode() == ErrorCode.UNAVAILABLE && isRefusal);
+        error.getCode() == ErrorCode.UNAVAILABLE && isRefusal,
+        false);
   }
 }

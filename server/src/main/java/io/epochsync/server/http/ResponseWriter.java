@@ -9,6 +9,8 @@ import java.lang.foreign.MemorySegment;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 final class ResponseWriter {
   /** Smaller outputs are bounded well enough by the number of connections. */
   private static final int MIN_COUNTED_BYTES = 4 << 10;
+
+  /** A background slice waits behind the pages that arrive up to this much later. */
+  private static final long BACKGROUND_DELAY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private final Channel channel;
   private final SocketWriter socket;
@@ -34,12 +39,27 @@ final class ResponseWriter {
    * @param endsPage whether the last byte completes a page or a response with record data
    * @param onWritten runs when the kernel has accepted every byte, and never if the connection
    *     closes first
+   * @param isBackground whether each slice waits behind the pages
    */
   record Output(
       Deque<OutputPart> buffers,
       @Nullable GuardedWrite guard,
       boolean endsPage,
-      Runnable onWritten) {}
+      Runnable onWritten,
+      boolean isBackground) {
+    Output(
+        Deque<OutputPart> buffers,
+        @Nullable GuardedWrite guard,
+        boolean endsPage,
+        Runnable onWritten) {
+      this(buffers, guard, endsPage, onWritten, false);
+    }
+
+    /** Returns the time by which the next slice is ordered in the egress queue. */
+    long selectQueueNanos() {
+      return isBackground ? System.nanoTime() + BACKGROUND_DELAY_NANOS : EgressWindow.STARTED;
+    }
+  }
 
   ResponseWriter(Channel channel, SocketWriter socket, IoThread thread, ServerContext server) {
     this.channel = channel;
@@ -68,6 +88,12 @@ final class ResponseWriter {
         new Output(buffers, null, false, onWritten),
         byteCount,
         byteCount < MIN_COUNTED_BYTES ? 0 : byteCount);
+  }
+
+  /** Writes a response whose {@code body} a cache holds anyway, with the lowest priority. */
+  void writeShared(Runnable onWritten, byte[] head, byte[] body) {
+    Deque<OutputPart> buffers = new ArrayDeque<>(List.of(OutputPart.of(head), OutputPart.of(body)));
+    continueOutput(new Output(buffers, null, false, onWritten, true), countBytes(buffers), 0);
   }
 
   /** Writes record data, whose memory the send gate bounds. */
@@ -150,7 +176,9 @@ final class ResponseWriter {
   private void continueOutput(Output output, long remainingBytes, long countedBytes) {
     if (remainingBytes > 0) {
       thread.egress.submit(
-          channel, () -> writeSlice(output, remainingBytes, countedBytes), EgressWindow.STARTED);
+          channel,
+          () -> writeSlice(output, remainingBytes, countedBytes),
+          output.selectQueueNanos());
       return;
     }
     if (countedBytes > 0) {

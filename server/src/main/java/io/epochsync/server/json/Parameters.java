@@ -117,6 +117,11 @@ public final class Parameters {
         : Arrays.copyOfRange(text.array(), text.position(), text.limit());
   }
 
+  /** Returns a member's value as JSON text without whitespace and needless escapes. */
+  public byte[] getCanonicalJson(String name) {
+    return readMember(name, input -> input.readValue(name));
+  }
+
   public OptionalLong findInteger(String name, long minimum, long maximum) {
     return hasMember(name)
         ? OptionalLong.of(getInteger(name, minimum, maximum))

@@ -34,6 +34,10 @@ limits:
   createdPatientsPerDevicePerDay: 10000
   heldWritesPerDevicePerDay: 50000
   minFreeDiskMegabytes: 1024
+files:
+  pollSeconds: 30
+  deletionDelaySeconds: 900
+  uploadMegabytesPerDevicePerDay: 2048
 threads:
   shards: 0
   http: 0

@@ -61,6 +61,8 @@ class ApiTest {
             Assertions::fail,
             Assertions::fail,
             Assertions::fail,
+            null,
+            Assertions::fail,
             (_, _, _) -> Assertions.fail(),
             Assertions::fail,
             Assertions::fail);

@@ -1,5 +1,6 @@
 package io.epochsync.server.api;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -33,6 +34,9 @@ import org.junit.jupiter.params.provider.MethodSource;
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class AuthorizationTest {
   private static final String NOTE = "confidential";
+  private static final String PHOTO_TEXT = "pixels";
+  private static final TestAttachment PHOTO =
+      new TestAttachment(PHOTO_TEXT.getBytes(UTF_8), "0".repeat(64));
   private static final List<String> SCOPES =
       List.of(
           "device",
@@ -91,6 +95,11 @@ class AuthorizationTest {
     node.callAsAdmin("DELETE /v1/admin/users/nurse/devices/lost", "");
     pushMutation("nurse", "tablet", "create", "visit-1");
     pushMutation("nurse", "tablet", "create", "chart");
+    node.callAsAdmin(
+        "PUT /v1/admin/reference/drugs", "{'version':1,'content':[{'name':'warfarin'}]}");
+    node.createTeam("north", "nurse", "p3", "other");
+    pushAttachment("nurse");
+    node.callAsAdmin("PUT /v1/patients/p3/attachments/photo/chunks/0", PHOTO_TEXT);
     purge =
         node.callAsAdmin(
                 "POST /v1/admin/purges", "{'scope':'records','patient':'p1','records':['visit-1']}")
@@ -231,7 +240,8 @@ class AuthorizationTest {
   }
 
   private void assertAccepted(Endpoint endpoint, String token) throws Exception {
-    String body = endpoint.getExampleBody();
+    boolean isUpload = endpoint.toString().matches("PUT .*/chunks/.*");
+    String body = isUpload ? PHOTO_TEXT : endpoint.getExampleBody();
     if (endpoint.path().contains("/export/")) {
       JsonNode cursor = node.callAsAdmin("POST /v1/admin/export", "").at("/streams/0/cursor");
       body = endpoint.path().endsWith("/pages") ? "{'cursor':" + cursor + "}" : body;
@@ -258,6 +268,14 @@ class AuthorizationTest {
    * Returns the method and the path of {@code endpoint}, with parameters that name existing things.
    */
   private String createTarget(Endpoint endpoint) throws Exception {
+    if (endpoint.path().contains("/attachments/")) {
+      return endpoint
+              .toString()
+              .replace("{patient}", "p3")
+              .replace("{record}", "photo")
+              .replace("{index}", "0")
+          + (endpoint.path().contains("/admin/") ? "?key=" + pushAttachment("former") : "");
+    }
     String heldKey =
         endpoint.path().contains("{key}")
             ? pushMutation("former", "tablet", "update", "chart").get("key").asText()
@@ -270,6 +288,7 @@ class AuthorizationTest {
         .replace("{patient}", "p1")
         .replace("{key}", heldKey)
         .replace("{purge}", purge)
+        .replace("{name}", "drugs")
         .replace("{node}", "0")
         .replace(
             "/admin/held",
@@ -283,6 +302,16 @@ class AuthorizationTest {
             .formatted(UUID.randomUUID(), kind, record, NOTE);
     return node.callSuccessfully("POST /v1/push", body, node.createDeviceToken(user, device))
         .at("/results/0");
+  }
+
+  /** Returns the key of the write. */
+  private String pushAttachment(String user) throws Exception {
+    String body =
+        "{'mutations':[{'key':'%s','patient':'p3','operations':[%s]}]}"
+            .formatted(user, PHOTO.formatOperation("create", "photo"));
+    return node.callSuccessfully("POST /v1/push", body, node.createDeviceToken(user, "tablet"))
+        .at("/results/0/key")
+        .asText();
   }
 
   private String pullCursor(String user, String team) throws Exception {

@@ -132,6 +132,7 @@ class RepeatedCallTest {
             .replace("{device}", "spare")
             .replace("{patient}", "p1")
             .replace("{key}", key)
+            .replace("{name}", "drugs")
             .replace("{node}", "0"),
         body);
   }

@@ -376,7 +376,7 @@ class RestoreApiTest {
         clusterSettings);
   }
 
-  private static void copyDirectory(Path source, Path target) throws IOException {
+  static void copyDirectory(Path source, Path target) throws IOException {
     try (Stream<Path> files = Files.walk(source)) {
       for (Path file : files.toList()) {
         Files.copy(file, target.resolve(source.relativize(file)));

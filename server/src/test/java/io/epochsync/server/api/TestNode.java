@@ -1,5 +1,6 @@
 package io.epochsync.server.api;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -11,6 +12,7 @@ import io.epochsync.server.Node;
 import io.epochsync.server.TestConfig;
 import io.epochsync.server.auth.SharedSecret;
 import io.epochsync.server.config.NodeConfig;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -21,6 +23,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -28,6 +31,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.zip.GZIPInputStream;
 import org.assertj.core.api.ThrowingConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +45,7 @@ final class TestNode implements AutoCloseable {
   private final HttpClient client =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
   private final List<Socket> portReservations = new ArrayList<>();
+  private final Map<String, Object> fileSettings = new HashMap<>(Map.of("location", "files"));
   private final SharedSecret secret;
   private final Path directory;
   private final String clientAddress;
@@ -49,6 +54,13 @@ final class TestNode implements AutoCloseable {
   private Node node;
 
   TestNode(Path directory) throws Exception {
+    this(directory, Map.of());
+  }
+
+  /** {@code fileSettings} override those of the section {@code files}. */
+  TestNode(Path directory, Map<String, Object> fileSettings) throws Exception {
+    Files.createDirectories(directory.resolve("files"));
+    this.fileSettings.putAll(fileSettings);
     clientAddress = reserveAddress();
     peerAddress = reserveAddress();
     this.directory = directory;
@@ -90,6 +102,8 @@ final class TestNode implements AutoCloseable {
                 Map.of("listen", clientAddress),
                 "peer",
                 Map.of("listen", peerAddress),
+                "files",
+                fileSettings,
                 "cluster",
                 cluster));
     node = Node.start(config, true);
@@ -156,10 +170,32 @@ final class TestNode implements AutoCloseable {
             .header("Request-Expires", Instant.now().plus(Conditions.TIMEOUT).toString());
     headers.forEach(builder::setHeader);
     HttpRequest request = builder.build();
-    HttpResponse<String> response = client.send(request, HttpResponse.BodyHandlers.ofString());
+    HttpResponse<String> response =
+        client.send(
+            request,
+            head ->
+                HttpResponse.BodySubscribers.mapping(
+                    HttpResponse.BodySubscribers.ofByteArray(), bytes -> decodeBody(head, bytes)));
     ApiDescription.findEndpoint(request.method(), request.uri().getRawPath())
         .ifPresent(endpoint -> endpoint.validateResponse(response));
     return response;
+  }
+
+  HttpResponse<byte[]> sendBytes(String methodAndPath, byte[] body, String token) throws Exception {
+    HttpRequest request =
+        buildRequest(methodAndPath, "", token)
+            .method(methodAndPath.split(" ")[0], HttpRequest.BodyPublishers.ofByteArray(body))
+            .build();
+    return client.send(request, HttpResponse.BodyHandlers.ofByteArray());
+  }
+
+  private static String decodeBody(HttpResponse.ResponseInfo response, byte[] body) {
+    boolean isGzip = response.headers().firstValue("content-encoding").isPresent();
+    try (InputStream input = new ByteArrayInputStream(body)) {
+      return new String((isGzip ? new GZIPInputStream(input) : input).readAllBytes(), UTF_8);
+    } catch (IOException error) {
+      throw new UncheckedIOException(error);
+    }
   }
 
   ClusterManifest readManifest() throws Exception {

@@ -18,7 +18,6 @@ import io.epochsync.cluster.data.routing.PartitionRouter;
 import io.epochsync.cluster.runtime.RpcTypes;
 import io.epochsync.cluster.spi.ClusterView;
 import io.epochsync.consensus.runtime.EventLoop;
-import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.access.AccessOperation;
 import io.epochsync.core.access.Target;
 import io.epochsync.core.command.Command;
@@ -70,6 +69,21 @@ public final class HeldWrites implements HeldWriteService {
    * @param admissionTeam the team to which a release admits the patient, or null
    */
   record Access(List<String> teams, long assignmentEpoch, @Nullable TeamRef admissionTeam) {}
+
+  /** A permitted read of the held write {@code key}. */
+  record Review(String patient, String key, @Nullable Reviewer reviewer, Access access) {
+    PatientRead.Query createQuery(Function<PatientImage, GatedResponse> extractor) {
+      return new PatientRead.Query(
+          patient,
+          reviewer,
+          (assignment, image) -> {
+            if (reviewer != null) {
+              requireSameAccess(patient, key, reviewer.teams(), access, assignment);
+            }
+            return extractor.apply(image);
+          });
+    }
+  }
 
   public HeldWrites(
       long maxReviewBytes,
@@ -130,19 +144,18 @@ public final class HeldWrites implements HeldWriteService {
   @Override
   public void readHeldWrite(
       String patient, String key, @Nullable Reviewer reviewer, ResponseChannel channel) {
-    loop.execute(
-        () ->
-            Futures.onComplete(
-                loop,
-                runAsReviewer(
-                    reviewer,
-                    permitted ->
-                        requireAccess(patient, key, permitted)
-                            .thenApply(
-                                access ->
-                                    createReviewRead(patient, key, permitted, access, channel))),
-                PatientRead::start,
-                failure -> channel.fail(ApiCalls.toApiException(failure))));
+    authorizeReview(patient, key, reviewer)
+        .whenComplete(
+            (review, failure) -> {
+              if (failure != null) {
+                channel.fail(ApiCalls.toApiException(failure));
+                return;
+              }
+              PatientRead.Query query =
+                  review.createQuery(
+                      image -> reviewWrite(image, patient, key, review.access.admissionTeam));
+              patientReads.createRead(query, channel).start();
+            });
   }
 
   @Override
@@ -199,7 +212,11 @@ public final class HeldWrites implements HeldWriteService {
                 .thenCompose(
                     teams ->
                         commitDiscard(
-                            AdminCall.of(caller.user()), patient, Action.WITHDRAW, keys, teams)));
+                            AdminCall.of(caller.user()),
+                            patient,
+                            Action.WITHDRAW,
+                            keys,
+                            teams.stream().map(TeamRef::name).toList())));
   }
 
   private CompletableFuture<List<MutationResult>> commitDiscard(
@@ -301,26 +318,18 @@ public final class HeldWrites implements HeldWriteService {
                     .thenCompose(teams -> call.apply(new Reviewer(reviewer.user(), teams))));
   }
 
-  private PatientRead createReviewRead(
-      String patient,
-      String key,
-      @Nullable Reviewer reviewer,
-      Access access,
-      ResponseChannel channel) {
-    return patientReads.createRead(
-        patient,
+  /** Any thread may call this method. */
+  CompletableFuture<Review> authorizeReview(
+      String patient, String key, @Nullable Reviewer reviewer) {
+    return runAsReviewer(
         reviewer,
-        channel,
-        (assignment, image) -> {
-          if (reviewer != null) {
-            requireSameAccess(patient, key, reviewer.teams(), access, assignment);
-          }
-          return reviewWrite(image, patient, key, access.admissionTeam);
-        });
+        permitted ->
+            requireAccess(patient, key, permitted)
+                .thenApply(access -> new Review(patient, key, permitted, access)));
   }
 
   /** After a restore, the teams of patients and users are outdated until the cluster is opened. */
-  private CompletableFuture<Void> requireOpenCluster() {
+  CompletableFuture<Void> requireOpenCluster() {
     return view.getHistory().isClosed()
         ? CompletableFuture.failedFuture(HistoryRecord.createClosedError())
         : CompletableFuture.allOf();
@@ -404,21 +413,20 @@ public final class HeldWrites implements HeldWriteService {
   }
 
   /** Returns the teams through which the tablet of {@code caller} has {@code patient}. */
-  private CompletableFuture<List<String>> requireSharedTeams(Caller caller, String patient) {
+  CompletableFuture<List<TeamRef>> requireSharedTeams(Caller caller, String patient) {
     return requireOpenCluster()
         .thenCompose(_ -> directories.readPatients(List.of(patient)))
         .thenCombine(
             directories.readUser(caller),
             (entries, user) -> {
               PatientEntry entry = entries.get(patient);
-              List<String> teams =
+              List<TeamRef> teams =
                   entry == null
                           || entry.isPurged()
                           || user.revokedDevices().contains(caller.device())
                       ? List.of()
                       : user.teams().stream()
-                          .map(TeamRef::name)
-                          .filter(entry.assignment()::includesTeam)
+                          .filter(team -> entry.assignment().includesTeam(team.name()))
                           .toList();
               if (teams.isEmpty()) {
                 throw new ApiException(

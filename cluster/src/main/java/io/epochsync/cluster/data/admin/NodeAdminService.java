@@ -271,16 +271,17 @@ public final class NodeAdminService implements AdminService {
   private void startPatientRead(String patient, ResponseChannel channel) {
     patientReads
         .createRead(
-            patient,
-            null,
-            channel,
-            (assignment, image) ->
-                new GatedResponse.Patient(
-                    patient,
-                    assignment.getTeamNames(),
-                    assignment.epoch(),
-                    image.getVersion(),
-                    image.getRecords().encodeChunks()))
+            new PatientRead.Query(
+                patient,
+                null,
+                (assignment, image) ->
+                    new GatedResponse.Patient(
+                        patient,
+                        assignment.getTeamNames(),
+                        assignment.epoch(),
+                        image.getVersion(),
+                        image.getRecords().encodeChunks())),
+            channel)
         .start();
   }
 

@@ -1,5 +1,6 @@
 package io.epochsync.cluster.data.admin;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.epochsync.cluster.api.ApiCalls;
@@ -16,8 +17,8 @@ import io.epochsync.cluster.data.routing.Directories;
 import io.epochsync.cluster.data.routing.PartitionRouter;
 import io.epochsync.cluster.data.routing.PatientLocation;
 import io.epochsync.consensus.runtime.EventLoop;
-import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.consensus.runtime.Shard;
+import io.epochsync.core.model.Author;
 import io.epochsync.core.model.TeamRef;
 import io.epochsync.core.page.PageScope;
 import io.epochsync.core.partition.Partition;
@@ -29,6 +30,7 @@ import io.epochsync.core.store.Store;
 import io.epochsync.core.team.SizeEstimator;
 import io.epochsync.core.team.Team;
 import io.epochsync.protocol.ApiException;
+import io.epochsync.protocol.ErrorCode;
 import io.epochsync.protocol.Limits;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -38,8 +40,9 @@ import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An administrator's read of record data, from a replica of the patient's home through its gate.
- * While a new home awaits its copy, the former home's partition serves it, except to a reviewer.
+ * A read of one patient's record data, from a replica of its home or of a {@link Member}'s team,
+ * through that replica's gate. While a new home awaits its copy, the former home's partition serves
+ * it, except to a reviewer.
  */
 public final class PatientRead implements GatedTransmission.Sender {
   private final Shard shard;
@@ -52,20 +55,47 @@ public final class PatientRead implements GatedTransmission.Sender {
   private final IntFunction<PatientRead.Factory> ownerReads;
   private final String patient;
   private final @Nullable Reviewer reviewer;
+  private final @Nullable Member member;
   private final ResponseChannel channel;
-  private final BiFunction<Assignment, PatientImage, GatedResponse> extractor;
+
+  /** Null once the response is written, because the gate keeps this object for longer. */
+  private @Nullable Query query;
+
+  /**
+   * What is read, and by whom.
+   *
+   * @param reviewer the read fails if its user loses one of its teams
+   * @param responseBytes the size of the response, or 0 if that depends on the patient
+   * @param extractor runs on a worker, and can throw {@link ApiException}
+   */
+  public record Query(
+      String patient,
+      @Nullable Reviewer reviewer,
+      @Nullable Member member,
+      int responseBytes,
+      BiFunction<Assignment, PatientImage, GatedResponse> extractor) {
+    Query(
+        String patient,
+        @Nullable Reviewer reviewer,
+        BiFunction<Assignment, PatientImage, GatedResponse> extractor) {
+      this(patient, reviewer, null, 0, extractor);
+    }
+
+    Query withMember(Member reader) {
+      return new Query(patient, reviewer, reader, responseBytes, extractor);
+    }
+
+    Query withResponseBytes(int byteCount) {
+      return new Query(patient, reviewer, member, byteCount, extractor);
+    }
+  }
+
+  /** A tablet that reads the copy of {@code team}, which can be a mirror. */
+  public record Member(Author author, TeamRef team) {}
 
   /** Creates the reads of one shard. Any thread may call it. */
   public interface Factory {
-    /**
-     * {@code extractor} runs on a worker, and can throw {@link ApiException}. The read fails if the
-     * user of {@code reviewer} loses one of its teams.
-     */
-    PatientRead createRead(
-        String patient,
-        @Nullable Reviewer reviewer,
-        ResponseChannel channel,
-        BiFunction<Assignment, PatientImage, GatedResponse> extractor);
+    PatientRead createRead(Query query, ResponseChannel channel);
   }
 
   /** {@code ownerReads} returns the factory of the shard that owns a partition. */
@@ -78,10 +108,8 @@ public final class PatientRead implements GatedTransmission.Sender {
       SuspensionFence suspensions,
       PageMemory pageMemory,
       IntFunction<PatientRead.Factory> ownerReads,
-      String patient,
-      @Nullable Reviewer reviewer,
-      ResponseChannel channel,
-      BiFunction<Assignment, PatientImage, GatedResponse> extractor) {
+      Query query,
+      ResponseChannel channel) {
     this.shard = shard;
     this.loop = loop;
     this.config = config;
@@ -90,25 +118,37 @@ public final class PatientRead implements GatedTransmission.Sender {
     this.suspensions = suspensions;
     this.pageMemory = pageMemory;
     this.ownerReads = ownerReads;
-    this.patient = patient;
-    this.reviewer = reviewer;
+    this.query = query;
     this.channel = channel;
-    this.extractor = extractor;
+    patient = query.patient;
+    reviewer = query.reviewer;
+    member = query.member;
   }
 
-  /** Any thread may call this method. */
-  void start() {
-    loop.execute(
-        () ->
-            Futures.onComplete(
-                loop,
-                directories.callHome(patient, this::readHome),
-                _ -> {},
-                failure -> channel.fail(ApiCalls.toApiException(failure))));
+  static ApiException createAccessChangeError(String patient) {
+    return new ApiException(
+        ErrorCode.UNAVAILABLE, "the access to patient " + patient + " is changing");
+  }
+
+  /**
+   * Completes when the response has entered the gate, or the channel has failed. Any thread may
+   * call this method.
+   */
+  CompletableFuture<?> start() {
+    return ApiCalls.runOnLoop(loop, () -> directories.callHome(patient, this::readHome))
+        .handle(
+            (_, failure) -> {
+              if (failure != null) {
+                channel.fail(ApiCalls.toApiException(failure));
+              }
+              return true;
+            });
   }
 
   @Override
-  public void onWritten() {}
+  public void onWritten() {
+    query = null;
+  }
 
   @Override
   public void onWithdrawn() {
@@ -117,6 +157,9 @@ public final class PatientRead implements GatedTransmission.Sender {
 
   /** No fence of the former home's partition would end a reviewer's access. */
   private CompletableFuture<Optional<GatedResponse>> readHome(TeamRef home) {
+    if (member != null) {
+      return readOnOwner(new PatientLocation(patient, member.team, null));
+    }
     return reviewer == null
         ? directories.locatePatient(patient, home).thenCompose(this::readOnOwner)
         : readOnOwner(new PatientLocation(patient, home, null));
@@ -128,7 +171,7 @@ public final class PatientRead implements GatedTransmission.Sender {
         () ->
             ownerReads
                 .apply(location.getPartition())
-                .createRead(patient, reviewer, channel, extractor)
+                .createRead(requireNonNull(query), channel)
                 .readAt(location));
   }
 
@@ -154,15 +197,20 @@ public final class PatientRead implements GatedTransmission.Sender {
         .thenCompose(_ -> suspensions.authorizeReader(replica, channel))
         .thenCompose(
             _ ->
-                replica.loader.runQuery(current -> Optional.ofNullable(location.findCopy(current))))
+                replica.loader.runQuery(
+                    current -> Optional.ofNullable(findCopy(location, current))))
         .thenCompose(
             found -> {
               PatientCopy copy = found.orElse(null);
+              if (member != null && replica.isServing(state)) {
+                requireMemberAccess(state, member, copy);
+              }
               Team team = copy == null ? null : state.findTeam(copy.getAdmission().team());
               if (team == null || copy == null || !replica.isServing(state)) {
                 return completedFuture(Optional.empty());
               }
-              PageScope scope = PageScope.ofPatient(team, patient);
+              PageScope scope =
+                  PageScope.ofPatient(team, member == null ? null : member.author, patient);
               long readEpoch = team.getReadEpoch();
               Assignment assignment = location.getAssignment(copy);
               ContentSnapshot snapshot = copy.createSnapshot();
@@ -205,6 +253,20 @@ public final class PatientRead implements GatedTransmission.Sender {
             });
   }
 
+  private @Nullable PatientCopy findCopy(PatientLocation location, Partition state) {
+    return member == null ? location.findCopy(state) : state.findCopy(member.team.name(), patient);
+  }
+
+  /**
+   * A repeat of the request after {@link #createAccessChangeError} finds the member's other teams.
+   */
+  private void requireMemberAccess(Partition state, Member reader, @Nullable PatientCopy copy) {
+    Team team = state.findTeam(reader.team.name());
+    if (team == null || copy == null || team.findDenial(reader.author) != null) {
+      throw createAccessChangeError(patient);
+    }
+  }
+
   /** The position is read after the image, which can include later entries than its snapshot. */
   private static GatedResponse addHistory(GatedResponse response, int partition, Partition state) {
     return response instanceof GatedResponse.HeldWrite held
@@ -215,6 +277,10 @@ public final class PatientRead implements GatedTransmission.Sender {
 
   /** A response holds all records once, or else one review. Its text is encoded in parts. */
   private CompletableFuture<PageMemory.Reservation> reserveMemory(PatientCopy copy) {
+    int responseBytes = requireNonNull(query).responseBytes;
+    if (responseBytes > 0) {
+      return pageMemory.reserve(new PageMemory.Demand(responseBytes, 0));
+    }
     long recordBytes = Math.min(copy.getRecordBytesBound(), Limits.MAX_PATIENT_BYTES);
     long reviewBytes = Math.min(recordBytes + copy.getHeldBytes(), config.getMaxReviewBytes());
     return pageMemory.reserve(
@@ -231,7 +297,7 @@ public final class PatientRead implements GatedTransmission.Sender {
               snapshot.readImage(
                   store,
                   PatientImage.Scope.RECORDS_AND_LEDGER,
-                  image -> extractor.apply(assignment, image))));
+                  image -> requireNonNull(query).extractor.apply(assignment, image))));
     } catch (ApiException refusal) {
       return CompletableFuture.failedFuture(refusal);
     }

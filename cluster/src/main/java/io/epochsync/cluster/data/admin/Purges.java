@@ -70,6 +70,20 @@ public final class Purges {
           Expiry.class,
           (state, purge) -> new Expiry(state.getBackups().findLastExpiry(purge.millis)));
 
+  public static final PartitionCall<Sequence, Expiry> FIND_ATTACHMENT_DELETION =
+      PartitionCall.createQuery(
+          RpcTypes.FIND_ATTACHMENT_DELETION,
+          Sequence.class,
+          Expiry.class,
+          (state, purge) ->
+              new Expiry(
+                  state
+                      .getDirectory()
+                      .getPurgeLedger()
+                      .attachments
+                      .findDeletionMillis(purge.sequence)
+                      .orElse(null)));
+
   public static final PartitionCall<Target, HoldStatus> READ_LEGAL_HOLD =
       PartitionCall.createQuery(
           RpcTypes.READ_LEGAL_HOLD,
@@ -114,6 +128,8 @@ public final class Purges {
       boolean createsPatient) {}
 
   record Time(long millis) {}
+
+  record Sequence(long sequence) {}
 
   record Expiry(@Nullable Long millis) {}
 
@@ -364,14 +380,20 @@ public final class Purges {
                       BackupCatalog.PARTITION,
                       FIND_BACKUP_EXPIRY,
                       new Time(purge.fencedAtMillis()));
-              return CompletableFuture.allOf(nodes, pendingDevices, expiry)
+              var deletion =
+                  router.callLeader(
+                      Purge.findPartition(id, view.getPartitionCount()).orElseThrow(),
+                      FIND_ATTACHMENT_DELETION,
+                      new Sequence(purge.sequence()));
+              return CompletableFuture.allOf(nodes, pendingDevices, expiry, deletion)
                   .thenApply(
                       _ ->
                           new AdminService.PurgeStatus(
                               nodes.join().isEmpty() ? purge : purge.withoutErasure(),
                               nodes.join(),
                               pendingDevices.join(),
-                              expiry.join().millis));
+                              expiry.join().millis,
+                              deletion.join().millis));
             });
   }
 

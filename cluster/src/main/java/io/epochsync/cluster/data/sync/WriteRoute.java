@@ -80,9 +80,7 @@ sealed interface WriteRoute {
   }
 
   static boolean hasEverHadAccess(Caller caller, PatientEntry patient, UserEntry user) {
-    return caller.isAdministrator()
-        || user.teams().stream().anyMatch(patient::hasEverHadTeam)
-        || user.formerTeams().stream().anyMatch(patient::hasEverHadTeam);
+    return caller.isAdministrator() || patient.wasAccessibleTo(user);
   }
 
   private static boolean mayUseTeam(Caller caller, UserEntry user, TeamRef team) {
