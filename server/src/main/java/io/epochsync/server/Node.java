@@ -13,10 +13,10 @@ import io.epochsync.consensus.netty.NettyEventLoop;
 import io.epochsync.consensus.netty.NettyNetwork;
 import io.epochsync.consensus.netty.PeerProbe;
 import io.epochsync.consensus.netty.PeerTls;
-import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.FileDisk;
-import io.epochsync.consensus.runtime.WarmUpThreads;
 import io.epochsync.filestore.FileStore;
+import io.epochsync.consensus.runtime.WorkClass;
+import io.epochsync.consensus.runtime.Workers;
 import io.epochsync.server.api.ApiRoutes;
 import io.epochsync.server.api.Services;
 import io.epochsync.server.auth.Authenticator;
@@ -43,7 +43,6 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -209,7 +208,7 @@ public final class Node implements AutoCloseable {
     addResource(new ClusterMetrics(registry, clusterNode, readiness));
     Gauge.builder("epochsync.warm.up.pending", () -> isWarmUpPending ? 1 : 0).register(registry);
     addResource(new WarmUp(clusterNode));
-    startHttpServer(clusterNode, authenticator, tls, runtime.getMainLoop());
+    startHttpServer(clusterNode, authenticator, tls, (NettyEventLoop) runtime.getMainLoop());
     addResource(
         () ->
             clusterNode
@@ -311,14 +310,8 @@ public final class Node implements AutoCloseable {
       ClusterNode clusterNode,
       Authenticator authenticator,
       @Nullable TlsContexts tls,
-      EventLoop loop)
+      NettyEventLoop loop)
       throws IOException {
-    ExecutorService workers =
-        Executors.newFixedThreadPool(
-            config.threads().getWorkerCount(),
-            new DefaultThreadFactory(
-                WarmUpThreads.qualifyPoolName("http-worker"), true, Thread.MIN_PRIORITY));
-    addResource(workers::shutdownNow);
     Services services =
         new Services(
             clusterNode::getSyncService,
@@ -332,6 +325,7 @@ public final class Node implements AutoCloseable {
             clusterNode::authorizeOperator,
             readiness,
             clusterNode::getClientUrls);
+    Workers workers = loop.getWorkers();
     HttpServer.Dependencies dependencies =
         new HttpServer.Dependencies(
             authenticator,
@@ -344,7 +338,10 @@ public final class Node implements AutoCloseable {
             clusterNode::findOpenHistoryId);
     addResource(
             new HttpServer(
-                config, ApiRoutes.createRoutes(services, registry, workers), dependencies))
+                config,
+                ApiRoutes.createRoutes(
+                    services, registry, workers.getExecutor(WorkClass.BULK_PUSH)),
+                dependencies))
         .listen(config.client().listen());
   }
 

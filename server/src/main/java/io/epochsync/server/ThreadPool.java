@@ -6,7 +6,7 @@ import java.util.Locale;
 /** The kinds of a node's threads. A thread belongs to the first that has a prefix of its name. */
 enum ThreadPool {
   STATE("state-"),
-  WORKER("worker-", "urgent-worker", "http-worker"),
+  WORKER("worker-"),
   HTTP("http-"),
   LOG("log-"),
   STORE("maintenance", "compaction", "rocksdb"),

@@ -19,7 +19,7 @@ final class CoreReservationTest {
 
   @Test
   void otherThreadsUseEveryCore() {
-    assertThat(listCores("http-worker-7-1", 0)).containsExactly(4, 6);
+    assertThat(listCores("worker-7-1", 0)).containsExactly(4, 6);
     assertThat(listCores("GC Thread#0", 0)).containsExactly(4, 6);
   }
 

@@ -40,7 +40,7 @@ final class CpuPressureSamplerTest {
     Files.writeString(
         proc.resolve("stat"),
         "cpu  " + 400_000 * seconds + " 0 0 0 0 0 0 " + stolenTicks + " 0 0\ncpu0 1 2 3\n");
-    String[] names = {"state-1-1", "http-2-1", "http-worker-3-1", "C2 CompilerThre"};
+    String[] names = {"state-1-1", "http-2-1", "worker-3-1", "C2 CompilerThre"};
     for (int thread = 0; thread < names.length; thread++) {
       Path directory = Files.createDirectories(proc.resolve("self/task/" + thread));
       Files.writeString(directory.resolve("comm"), names[thread] + "\n");

@@ -27,7 +27,7 @@ final class SchedulerMetricsTest {
 
   @Test
   void poolKeepsTheTimeOfAnEndedThread() throws IOException {
-    writeThread(1, "http-worker-3-1", 2);
+    writeThread(1, "worker-3-1", 2);
     writeThread(2, "worker-4-1", 3);
     writeThread(3, "http-5-1", 7);
     assertThat(readCounter("thread.run", "pool", "worker")).isEqualTo(5);

@@ -4,6 +4,7 @@ import io.epochsync.consensus.UnavailableException;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Failures;
 import io.epochsync.consensus.runtime.Futures;
+import io.epochsync.consensus.runtime.WorkClass;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ErrorCode;
 import java.util.concurrent.CompletableFuture;
@@ -20,8 +21,15 @@ public final class ApiCalls {
   /** Runs a call of the public API on the loop. Any thread may call this method. */
   public static <T> CompletableFuture<T> runOnLoop(
       EventLoop loop, Supplier<CompletableFuture<T>> call) {
+    return runOnLoop(loop, WorkClass.LIVE, call);
+  }
+
+  /** As {@link #runOnLoop(EventLoop, Supplier)}, for a call that starts in {@code workClass}. */
+  public static <T> CompletableFuture<T> runOnLoop(
+      EventLoop loop, WorkClass workClass, Supplier<CompletableFuture<T>> call) {
     CompletableFuture<T> result = new CompletableFuture<>();
     loop.execute(
+        workClass,
         () -> {
           try {
             Futures.onComplete(

@@ -1,7 +1,11 @@
 package io.epochsync.consensus.netty;
 
+import io.epochsync.consensus.runtime.ClassQueues;
 import io.epochsync.consensus.runtime.EventLoop;
+import io.epochsync.consensus.runtime.StarvationMeter;
 import io.epochsync.consensus.runtime.WarmUpThreads;
+import io.epochsync.consensus.runtime.WorkClass;
+import io.epochsync.consensus.runtime.Workers;
 import io.netty.channel.IoEventLoop;
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.channel.epoll.Epoll;
@@ -13,7 +17,6 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -26,13 +29,16 @@ import java.util.stream.Stream;
 
 /**
  * The production {@link EventLoop}. The main shard's thread also owns the peer sockets. One
- * iteration reads the sockets, runs timers and urgent continuations, runs queued tasks and then
- * bulk tasks for one time slice each, and flushes. A backlog of tasks therefore delays neither
+ * iteration reads the sockets, runs timers, and then runs tasks by {@link WorkClass} for one time
+ * slice. It flushes when only bulk tasks are left. A backlog of tasks therefore delays neither
  * heartbeats nor commits.
  */
 public final class NettyEventLoop implements EventLoop, AutoCloseable {
   private static final long SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
-  private static final long TASK_SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
+
+  /** The longest time in which tasks that are not bulk run without a flush and a poll. */
+  private static final long TASK_SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(6);
+
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(10);
 
   /**
@@ -50,9 +56,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   private static final int PACED_TASKS_PER_WINDOW = 150;
   private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
-  private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
-  private final Queue<Runnable> urgentTasks = new ConcurrentLinkedQueue<>();
-  private final Queue<Runnable> bulkTasks = new ConcurrentLinkedQueue<>();
+  private final ClassQueues tasks = new ClassQueues(1, System.nanoTime());
   private final Queue<Runnable> afterBatchTasks = new ArrayDeque<>();
   private final RandomGenerator random = new SecureRandom();
   private final AtomicBoolean isStopped;
@@ -61,7 +65,8 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   private final AtomicInteger nodeTaskCount;
 
   private final Consumer<Throwable> haltHandler;
-  private final WorkerPools workers;
+  private final BackgroundThreads background;
+  private final StarvationMeter starvation;
   private final Thread thread;
   private final ManualIoEventLoop ioLoop;
   private volatile boolean isPaced;
@@ -73,20 +78,25 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   /**
    * Starts the only state thread of a process.
    *
-   * @param workerCount the number of threads for CPU-heavy background jobs
+   * @param workerCount the number of cores that background jobs may use
    * @param haltHandler called once, on any thread, when the node halts; it should end the process
    */
   public NettyEventLoop(int workerCount, Consumer<Throwable> haltHandler) {
-    this(new WorkerPools(workerCount, 1), new AtomicBoolean(), new AtomicInteger(), haltHandler);
+    this(
+        new BackgroundThreads(workerCount, 1),
+        new AtomicBoolean(),
+        new AtomicInteger(),
+        haltHandler);
   }
 
   private NettyEventLoop(
-      WorkerPools workers,
+      BackgroundThreads background,
       AtomicBoolean isStopped,
       AtomicInteger nodeTaskCount,
       Consumer<Throwable> haltHandler) {
     this.haltHandler = haltHandler;
-    this.workers = workers;
+    this.background = background;
+    starvation = background.workers.createStarvationMeter();
     this.isStopped = isStopped;
     this.nodeTaskCount = nodeTaskCount;
     this.thread =
@@ -97,10 +107,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
             thread, Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory()) {
           @Override
           protected boolean canBlock() {
-            return tasks.isEmpty()
-                && urgentTasks.isEmpty()
-                && bulkTasks.isEmpty()
-                && afterBatchTasks.isEmpty();
+            return tasks.isEmpty() && afterBatchTasks.isEmpty();
           }
         };
     thread.start();
@@ -112,46 +119,38 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
    */
   public static List<NettyEventLoop> startAll(
       int shardCount, int workerCount, Consumer<Throwable> haltHandler) {
-    WorkerPools workers = new WorkerPools(workerCount, shardCount);
+    BackgroundThreads background = new BackgroundThreads(workerCount, shardCount);
     AtomicBoolean isStopped = new AtomicBoolean();
     AtomicInteger nodeTaskCount = new AtomicInteger();
-    return Stream.generate(() -> new NettyEventLoop(workers, isStopped, nodeTaskCount, haltHandler))
+    return Stream.generate(
+            () -> new NettyEventLoop(background, isStopped, nodeTaskCount, haltHandler))
         .limit(shardCount)
         .toList();
   }
 
+  /** Returns the workers that the loops of the node share. */
+  public Workers getWorkers() {
+    return background.workers;
+  }
+
   @Override
-  public void execute(Runnable task) {
+  public void execute(WorkClass workClass, Runnable task) {
     if (!isStopped.get()) {
-      tasks.add(task);
+      tasks.addTask(workClass, task);
       if (!isPaced) {
         ioLoop.wakeup();
+      } else if (workClass.compareTo(WorkClass.REMOVAL) <= 0 && !isCurrentThread()) {
+        LockSupport.unpark(thread);
       }
     }
   }
 
   @Override
-  public void executeUrgent(Runnable task) {
-    urgentTasks.add(task);
-    if (!isPaced) {
-      ioLoop.wakeup();
-    } else if (!isCurrentThread()) {
-      LockSupport.unpark(thread);
-    }
-  }
-
-  @Override
   public void executeWithNextBatch(Runnable task) {
-    urgentTasks.add(task);
+    tasks.addTask(WorkClass.CONSENSUS, task);
     if (!isPaced) {
       ioLoop.wakeup();
     }
-  }
-
-  @Override
-  public void executeBulk(Runnable task) {
-    assertCurrentThread();
-    bulkTasks.add(task);
   }
 
   @Override
@@ -170,23 +169,13 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   @Override
   public <T> void runInBackground(Priority priority, Supplier<T> job, Consumer<T> continuation) {
     assertCurrentThread();
-    Queue<Runnable> queue =
-        switch (priority) {
-          case URGENT, LOG_WRITE, LOG_READ -> urgentTasks;
-          case BULK_WRITE, LIVE_READ, READ, BULK_READ, MAINTENANCE -> bulkTasks;
-        };
-    workers.execute(
+    background.execute(
         priority,
         () ->
             runOrHalt(
                 () -> {
                   T result = job.get();
-                  queue.add(() -> continuation.accept(result));
-                  if (!isPaced) {
-                    ioLoop.wakeup();
-                  } else if (queue == urgentTasks) {
-                    LockSupport.unpark(thread);
-                  }
+                  execute(priority.workClass, () -> continuation.accept(result));
                 }));
   }
 
@@ -237,7 +226,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
       if (!isCurrentThread()) {
         thread.join(CLOSE_TIMEOUT);
       }
-      workers.close(CLOSE_TIMEOUT);
+      background.close(CLOSE_TIMEOUT);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
@@ -270,7 +259,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   /** Stops the tasks of all shards without waiting. Returns false if they were stopped before. */
   public boolean stop() {
     boolean isFirstCall = isStopped.compareAndSet(false, true);
-    tasks.add(() -> {});
+    tasks.addTask(WorkClass.LIVE, () -> {});
     ioLoop.wakeup();
     return isFirstCall;
   }
@@ -287,7 +276,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   }
 
   private void runIteration() {
-    long deadlineNanos =
+    long pacedEndNanos =
         System.nanoTime()
             + TimeUnit.MILLISECONDS.toNanos(
                 Math.max(MIN_PACED_ITERATION_MILLIS, pacedBatchingMillis));
@@ -296,27 +285,46 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     } else {
       ioLoop.run(0, SLICE_NANOS);
     }
-    runSlice(urgentTasks, TASK_SLICE_NANOS);
-    windowTaskCount += runSlice(tasks, TASK_SLICE_NANOS);
-    finishBatch();
-    windowTaskCount += runSlice(bulkTasks, SLICE_NANOS);
-    if (isPaced) {
-      runBulkTasksUntil(deadlineNanos);
+    runForegroundTasks();
+    long nowNanos = System.nanoTime();
+    long endNanos = nowNanos + (isPaced ? pacedEndNanos - nowNanos : SLICE_NANOS);
+    // A finished sync of the log does not wait for the end, so that it is acknowledged.
+    while (endNanos - nowNanos > 0 && (isPaced || !tasks.isEmpty())) {
+      if (tasks.hasTasksDownTo(WorkClass.REMOVAL)) {
+        runForegroundTasks();
+      } else if (tasks.isEmpty()) {
+        starvation.recordSlice(nowNanos, false);
+        LockSupport.parkNanos(endNanos - nowNanos);
+      } else {
+        runTask(nowNanos);
+      }
+      nowNanos = System.nanoTime();
     }
+    starvation.recordSlice(nowNanos, tasks.hasTasksDownTo(WorkClass.BULK_PULL));
     updatePacing();
   }
 
-  /** A finished sync of the log does not wait for the deadline, so that it is acknowledged. */
-  private void runBulkTasksUntil(long deadlineNanos) {
-    while (deadlineNanos - System.nanoTime() > 0) {
-      if (runSlice(urgentTasks, TASK_SLICE_NANOS) > 0) {
-        finishBatch();
-      } else if (bulkTasks.isEmpty()) {
-        LockSupport.parkNanos(deadlineNanos - System.nanoTime());
-      } else {
-        windowTaskCount += runSlice(bulkTasks, 0);
-      }
+  /** Runs tasks while any that is not bulk waits, and flushes. Bulk classes get their shares. */
+  private void runForegroundTasks() {
+    long startNanos = System.nanoTime();
+    long nowNanos = startNanos;
+    do {
+      nowNanos = runTask(nowNanos);
+    } while (tasks.hasTasksDownTo(WorkClass.LIVE) && nowNanos - startNanos < TASK_SLICE_NANOS);
+    finishBatch();
+  }
+
+  /** Runs the next task, if there is one, and returns the time of its end. */
+  private long runTask(long startNanos) {
+    ClassQueues.Selection next = tasks.pollTask(startNanos);
+    if (next == null) {
+      return startNanos;
     }
+    runOrHalt(next.task());
+    long endNanos = System.nanoTime();
+    tasks.chargeTask(next, startNanos, endNanos - startNanos);
+    windowTaskCount += next.workClass() == WorkClass.CONSENSUS ? 0 : 1;
+    return endNanos;
   }
 
   private void finishBatch() {
@@ -330,23 +338,9 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     if (nowNanos - windowStartNanos >= WINDOW_NANOS) {
       int taskCount = nodeTaskCount.addAndGet(windowTaskCount - lastWindowTaskCount);
       lastWindowTaskCount = windowTaskCount;
-      isPaced = taskCount >= PACED_TASKS_PER_WINDOW || workers.hasBacklog();
+      isPaced = taskCount >= PACED_TASKS_PER_WINDOW || background.workers.hasBacklog();
       windowStartNanos = nowNanos;
       windowTaskCount = 0;
     }
-  }
-
-  /** Returns the number of tasks that ran. */
-  private int runSlice(Queue<Runnable> queue, long sliceNanos) {
-    if (queue.isEmpty()) {
-      return 0;
-    }
-    long startNanos = System.nanoTime();
-    int count = 0;
-    do {
-      runOrHalt(queue.remove());
-      count++;
-    } while (!queue.isEmpty() && System.nanoTime() - startNanos < sliceNanos);
-    return count;
   }
 }

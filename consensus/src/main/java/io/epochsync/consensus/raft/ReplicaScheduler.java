@@ -2,6 +2,7 @@ package io.epochsync.consensus.raft;
 
 import io.epochsync.consensus.peer.Messenger;
 import io.epochsync.consensus.runtime.EventLoop;
+import io.epochsync.consensus.runtime.WorkClass;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -10,20 +11,19 @@ import java.util.concurrent.Executor;
 
 /** Shares the event loop among the replicas of a shard, and batches their work. */
 final class ReplicaScheduler {
-  private static final long APPLY_SLICE_MILLIS = 2;
   private static final long MAX_DEFERRAL_MILLIS = 60;
   private static final long LAZY_APPLY_MILLIS = 60;
-  private static final int FOLLOWERS_PER_LEADER = 2;
 
   private final EventLoop loop;
   private final Messenger messenger;
   private final Deque<Runnable> flushTasks = new ArrayDeque<>();
   private final List<Runnable> deferredTasks = new ArrayList<>();
-  private final Deque<Runnable> applyTasks = new ArrayDeque<>();
-  private final Deque<Runnable> overdueApplyTasks = new ArrayDeque<>();
+  private final ApplyQueue awaitedTurns = new ApplyQueue(WorkClass.CONSENSUS);
+
+  /** They rank above bulk work, which would otherwise add entries faster than they are applied. */
+  private final ApplyQueue overdueTurns = new ApplyQueue(WorkClass.LIVE);
+
   private final List<Runnable> lazyApplyTasks = new ArrayList<>();
-  private final Runnable applySlice = this::runApplySlice;
-  private boolean isApplyScheduled;
   private long activeMillis;
   private long lastTickMillis;
 
@@ -64,13 +64,9 @@ final class ReplicaScheduler {
     }
   }
 
-  /** Runs {@code task} ahead of the loop's backlog, in time slices that leave room for I/O. */
+  /** Runs {@code task} ahead of the loop's bulk work. */
   void scheduleApply(Runnable task, boolean isAwaited) {
-    (isAwaited ? applyTasks : overdueApplyTasks).add(task);
-    if (!isApplyScheduled) {
-      isApplyScheduled = true;
-      loop.executeAfterBatch(applySlice);
-    }
+    (isAwaited ? awaitedTurns : overdueTurns).addTurn(task);
   }
 
   /** Runs {@code task} as a bulk task after a delay, together with those of the other replicas. */
@@ -92,24 +88,29 @@ final class ReplicaScheduler {
     batch.add(task);
   }
 
-  private void runTasksUntil(Deque<Runnable> tasks, long deadlineMillis) {
-    while (!tasks.isEmpty() && loop.getMonotonicMillis() < deadlineMillis) {
-      tasks.remove().run();
-    }
-  }
+  /** Has one task in the loop's queue, so that others of its class wait for one turn at most. */
+  private final class ApplyQueue implements Runnable {
+    private final WorkClass workClass;
+    private final Deque<Runnable> turns = new ArrayDeque<>();
 
-  private void runApplySlice() {
-    long startMillis = loop.getMonotonicMillis();
-    runTasksUntil(applyTasks, startMillis + APPLY_SLICE_MILLIS);
-    long nowMillis = loop.getMonotonicMillis();
-    runTasksUntil(
-        overdueApplyTasks,
-        nowMillis
-            + APPLY_SLICE_MILLIS
-            + FOLLOWERS_PER_LEADER * Math.min(APPLY_SLICE_MILLIS, nowMillis - startMillis));
-    isApplyScheduled = !applyTasks.isEmpty() || !overdueApplyTasks.isEmpty();
-    if (isApplyScheduled) {
-      loop.schedule(0, applySlice);
+    ApplyQueue(WorkClass workClass) {
+      this.workClass = workClass;
+    }
+
+    void addTurn(Runnable turn) {
+      if (turns.isEmpty()) {
+        loop.execute(workClass, this);
+      }
+      turns.add(turn);
+    }
+
+    @Override
+    public void run() {
+      turns.element().run();
+      turns.remove();
+      if (!turns.isEmpty()) {
+        loop.execute(workClass, this);
+      }
     }
   }
 }

@@ -9,24 +9,32 @@ import java.util.random.RandomGenerator;
  * throws halts the node.
  */
 public interface EventLoop {
-  /** The order in which background jobs get a thread. */
+  /** What a background job is for, which decides its class and that of its continuation. */
   enum Priority {
-    /** Jobs that a live write or a removal waits for. They have their own threads. */
-    URGENT,
+    /** Jobs that a live write, a removal or the next log entry waits for. */
+    URGENT(WorkClass.CONSENSUS),
     /** Jobs that an admitted bulk write waits for, while it occupies the admission window. */
-    BULK_WRITE,
-    /** Jobs that the page of an online tablet waits for. */
-    LIVE_READ,
+    BULK_WRITE(WorkClass.BULK_PUSH),
+    /** Jobs that a short query or the page of an online tablet waits for. */
+    LIVE_READ(WorkClass.LIVE),
     /** Jobs that the page of a catch-up waits for. */
-    READ,
+    READ(WorkClass.BULK_PULL),
     /** Jobs that a resync waits for. */
-    BULK_READ,
+    BULK_READ(WorkClass.RESYNC),
+    /** Jobs that no request waits for. */
+    BACKGROUND(WorkClass.BACKGROUND),
     /** Checkpoints, snapshot transfers and erasure. They can block, and have their own threads. */
-    MAINTENANCE,
+    MAINTENANCE(WorkClass.BULK_PUSH),
     /** Writes and syncs of the write-ahead log, which has its own thread. */
-    LOG_WRITE,
+    LOG_WRITE(WorkClass.CONSENSUS),
     /** Reads and deletions of the write-ahead log, which have their own thread. */
-    LOG_READ
+    LOG_READ(WorkClass.CONSENSUS);
+
+    public final WorkClass workClass;
+
+    Priority(WorkClass workClass) {
+      this.workClass = workClass;
+    }
   }
 
   /** A scheduled task. */
@@ -35,15 +43,20 @@ public interface EventLoop {
     void cancel();
   }
 
-  /** Queues {@code task}, and never runs it inline. Any thread may call this method. */
-  void execute(Runnable task);
-
   /**
-   * Queues {@code task} ahead of those of {@link #execute}. Urgent tasks keep their own order. Any
-   * thread may call this method.
+   * Queues {@code task}, and never runs it inline. The tasks of one class keep their order. A task
+   * should take less than a millisecond or two. Any thread may call this method.
    */
+  void execute(WorkClass workClass, Runnable task);
+
+  /** Queues {@code task} in the class {@code LIVE}. Any thread may call this method. */
+  default void execute(Runnable task) {
+    execute(WorkClass.LIVE, task);
+  }
+
+  /** Queues {@code task} in the class {@code CONSENSUS}. Any thread may call this method. */
   default void executeUrgent(Runnable task) {
-    execute(task);
+    execute(WorkClass.CONSENSUS, task);
   }
 
   /**
@@ -51,20 +64,17 @@ public interface EventLoop {
    * may call this method.
    */
   default void executeWithNextBatch(Runnable task) {
-    execute(task);
+    executeUrgent(task);
   }
 
-  /**
-   * Queues a {@code task} of a catch-up, which the tasks of {@link #execute} may overtake. Call it
-   * on the loop.
-   */
+  /** Queues {@code task} in the class {@code BACKGROUND}. Any thread may call this method. */
   default void executeBulk(Runnable task) {
-    execute(task);
+    execute(WorkClass.BACKGROUND, task);
   }
 
   /**
-   * Queues a short {@code task} that sends what other tasks have buffered. It runs when the queue
-   * is empty or the current time slice ends, ahead of any backlog. Call it on the loop.
+   * Queues a short {@code task} that sends what other tasks have buffered. It runs when only bulk
+   * tasks wait or the current time slice ends, ahead of any backlog. Call it on the loop.
    */
   default void executeAfterBatch(Runnable task) {
     execute(task);

@@ -13,8 +13,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 final class NettyEventLoopTest {
@@ -86,48 +84,6 @@ final class NettyEventLoopTest {
                                 () -> Thread.currentThread().getName(),
                                 result::complete))));
     assertThat(result.join()).startsWith("log-write");
-  }
-
-  @ParameterizedTest
-  @CsvSource({"READ, BULK_READ", "URGENT, BULK_WRITE", "URGENT, LIVE_READ"})
-  void workersTakeJobsByPriority(EventLoop.Priority higher, EventLoop.Priority lower) {
-    List<EventLoop.Priority> expected = List.of(higher, lower);
-    List<EventLoop.Priority> actual = new ArrayList<>();
-    CompletableFuture<Boolean> done = new CompletableFuture<>();
-    loop.execute(
-        () -> {
-          CompletableFuture<Boolean> submitted = new CompletableFuture<>();
-          loop.runInBackground(higher, submitted::join, _ -> {});
-          expected
-              .reversed()
-              .forEach(
-                  priority -> loop.runInBackground(priority, () -> actual.add(priority), _ -> {}));
-          loop.runInBackground(lower, () -> true, done::complete);
-          submitted.complete(true);
-        });
-    done.join();
-    assertThat(actual).isEqualTo(expected);
-  }
-
-  @Test
-  void urgentJobRunsWhileAllWorkersAreBusy() {
-    CompletableFuture<Integer> urgentPriority = new CompletableFuture<>();
-    CompletableFuture<Integer> readPriority = new CompletableFuture<>();
-    loop.execute(
-        () -> {
-          loop.runInBackground(
-              EventLoop.Priority.READ,
-              () -> {
-                urgentPriority.join();
-                return Thread.currentThread().getPriority();
-              },
-              readPriority::complete);
-          loop.runInBackground(
-              EventLoop.Priority.URGENT,
-              () -> Thread.currentThread().getPriority(),
-              urgentPriority::complete);
-        });
-    assertThat(readPriority.join()).isLessThan(urgentPriority.join());
   }
 
   @Test

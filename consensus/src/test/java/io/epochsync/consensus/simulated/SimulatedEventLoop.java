@@ -1,6 +1,8 @@
 package io.epochsync.consensus.simulated;
 
+import io.epochsync.consensus.runtime.ClassQueues;
 import io.epochsync.consensus.runtime.EventLoop;
+import io.epochsync.consensus.runtime.WorkClass;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -8,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.SplittableRandom;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -15,9 +18,9 @@ import java.util.random.RandomGenerator;
 /**
  * One shard's loop in a simulated process. The main loop also has the background threads, and its
  * faults apply to all loops. A call from another loop fails the test, unless any thread may make
- * it. Loop tasks run in submission order and take no time. A background job runs at one random
- * instant and its continuation at a later one. Jobs of the two log threads keep their order; all
- * other jobs overtake each other.
+ * it. Loop tasks take no time, but are selected as in production and charged a random cost. A
+ * background job runs at one random instant and its continuation at a later one. Jobs of the two
+ * log threads keep their order; all other jobs overtake each other.
  */
 public final class SimulatedEventLoop implements EventLoop {
   private static final double SLOW_JOB_PROBABILITY = 0.03;
@@ -27,6 +30,7 @@ public final class SimulatedEventLoop implements EventLoop {
   private static final double PREEMPTION_PROBABILITY = 0.005;
 
   private static final int MAX_PREEMPTION_MICROS = 5_000;
+  private static final int MAX_TASK_NANOS = 100_000;
 
   private final SimulatedEventLoop main;
   private final List<SimulatedEventLoop> shardLoops = new ArrayList<>();
@@ -35,9 +39,10 @@ public final class SimulatedEventLoop implements EventLoop {
   private final Consumer<Throwable> haltHandler;
   private final SplittableRandom timingRandom;
   private final SplittableRandom processRandom;
-  private final Queue<Runnable> tasks = new ArrayDeque<>();
-  private final Queue<Runnable> bulkTasks = new ArrayDeque<>();
+  private final ClassQueues tasks = new ClassQueues(1, 0);
+  private final Queue<Runnable> delayedTasks = new ArrayDeque<>();
   private final Map<Priority, JobQueue> jobQueues = new EnumMap<>(Priority.class);
+  private int taskCount;
   private long bulkDelayMicros;
   private long batchingMillis;
   private boolean isBatchScheduled;
@@ -72,22 +77,14 @@ public final class SimulatedEventLoop implements EventLoop {
   }
 
   @Override
-  public void execute(Runnable task) {
-    if (!main.isTerminated) {
-      tasks.add(task);
-      scheduleBatch();
-    }
-  }
-
-  @Override
-  public void executeBulk(Runnable task) {
-    checkOwnership();
-    if (main.bulkDelayMicros == 0 && bulkTasks.isEmpty()) {
-      execute(task);
+  public void execute(WorkClass workClass, Runnable task) {
+    if (workClass.compareTo(WorkClass.BULK_PULL) < 0
+        || (main.bulkDelayMicros == 0 && delayedTasks.isEmpty())) {
+      queueTask(workClass, task);
     } else {
-      bulkTasks.add(task);
+      delayedTasks.add(() -> queueTask(workClass, task));
       scheduler.scheduleMicros(
-          timingRandom.nextLong(main.bulkDelayMicros + 1), () -> execute(bulkTasks.remove()));
+          timingRandom.nextLong(main.bulkDelayMicros + 1), () -> delayedTasks.remove().run());
     }
   }
 
@@ -111,7 +108,7 @@ public final class SimulatedEventLoop implements EventLoop {
     main.jobQueues
         .get(priority)
         .submitJob(
-            this,
+            continuationTask -> queueTask(priority.workClass, continuationTask),
             () -> {
               T result = job.get();
               return () -> continuation.accept(result);
@@ -190,7 +187,7 @@ public final class SimulatedEventLoop implements EventLoop {
     jobQueues.get(Priority.LOG_WRITE).delayMicros = 1_000 * delayMillis;
   }
 
-  /** Delays each bulk task by up to {@code delayMicros}. Bulk tasks keep their own order. */
+  /** Delays each task below {@code BULK_PUSH} by up to {@code delayMicros}, in their order. */
   public void setBulkDelayMicros(long delayMicros) {
     bulkDelayMicros = delayMicros;
   }
@@ -224,6 +221,14 @@ public final class SimulatedEventLoop implements EventLoop {
     }
   }
 
+  private void queueTask(WorkClass workClass, Runnable task) {
+    if (!main.isTerminated) {
+      tasks.addTask(workClass, task);
+      taskCount++;
+      scheduleBatch();
+    }
+  }
+
   private void scheduleBatch() {
     if (!isBatchScheduled && !main.isPaused && !tasks.isEmpty()) {
       isBatchScheduled = true;
@@ -238,8 +243,12 @@ public final class SimulatedEventLoop implements EventLoop {
 
   private void runBatch() {
     scheduler.runningLoop = this;
-    for (int count = tasks.size(); count > 0 && !main.isPaused && !main.isTerminated; count--) {
-      runOrHalt(tasks.remove());
+    long nowNanos = 1_000 * scheduler.getTimeMicros();
+    for (int count = taskCount; count > 0 && !main.isPaused && !main.isTerminated; count--) {
+      ClassQueues.Selection next = tasks.pollTask(nowNanos);
+      taskCount--;
+      tasks.chargeTask(next, nowNanos, timingRandom.nextLong(MAX_TASK_NANOS));
+      runOrHalt(next.task());
     }
     scheduler.runningLoop = null;
     isBatchScheduled = false;
@@ -301,7 +310,7 @@ public final class SimulatedEventLoop implements EventLoop {
       this.isSingleThread = isSingleThread;
     }
 
-    void submitJob(EventLoop caller, Supplier<Runnable> job) {
+    void submitJob(Executor caller, Supplier<Runnable> job) {
       long nowMicros = scheduler.getTimeMicros();
       long waitMicros = isSingleThread ? Math.max(0, lastEndMicros - nowMicros) : 0;
       long runDelayMicros = waitMicros + delayMicros + drawStepMicros();

@@ -2,6 +2,7 @@ package io.epochsync.server.http;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.epochsync.consensus.runtime.WorkClass;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ErrorCode;
 import io.epochsync.protocol.Limits;
@@ -21,6 +22,7 @@ import io.netty.handler.codec.http.LastHttpContent;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -342,14 +344,12 @@ final class Exchange {
         handler.handleRequest(request, gatedChannel);
       }
       case Route.Handler handler -> {
-        boolean isSlow =
-            !request.hasSmallBody() || route.options().contains(Route.Option.RUNS_ON_WORKER);
         // An exception must fail the future, whose completion releases the request.
         CompletableFuture<Response> result =
             completedFuture(request)
                 .thenComposeAsync(
                     received -> handler.handleRequest(attachCall.apply(received)),
-                    isSlow ? server.workers() : Runnable::run);
+                    selectExecutor(request));
         result.whenComplete(
             (response, failure) ->
                 connection.execute(
@@ -358,6 +358,15 @@ final class Exchange {
                             failure == null ? response : Response.createProblem(failure))));
       }
     }
+  }
+
+  private Executor selectExecutor(Request request) {
+    if (!request.hasSmallBody()) {
+      return server.workers().getExecutor(WorkClass.BULK_PUSH);
+    }
+    return request.match().route().options().contains(Route.Option.RUNS_ON_WORKER)
+        ? server.workers().getExecutor(WorkClass.LIVE)
+        : Runnable::run;
   }
 
   private void finishHandler(Response response) {

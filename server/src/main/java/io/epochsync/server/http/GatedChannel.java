@@ -7,6 +7,7 @@ import io.epochsync.cluster.api.PageClass;
 import io.epochsync.cluster.api.PageFrame;
 import io.epochsync.cluster.api.ResponseChannel;
 import io.epochsync.cluster.api.Transmission;
+import io.epochsync.consensus.runtime.WorkClass;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.Backlog;
 import io.epochsync.protocol.Frame;
@@ -199,7 +200,12 @@ final class GatedChannel implements ResponseChannel {
                 json.encodePart();
               }
             },
-            server.workers());
+            server
+                .workers()
+                .getExecutor(
+                    transmission.getResponse() instanceof GatedResponse.Frames page
+                        ? page.pageClass().workClass
+                        : WorkClass.BULK_PULL));
     encoding.whenComplete(
         (_, _) ->
             connection.execute(

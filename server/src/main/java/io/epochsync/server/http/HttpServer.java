@@ -3,6 +3,7 @@ package io.epochsync.server.http;
 import io.epochsync.cluster.runtime.MemoryGrant;
 import io.epochsync.cluster.runtime.MemoryPool;
 import io.epochsync.consensus.runtime.WarmUpThreads;
+import io.epochsync.consensus.runtime.Workers;
 import io.epochsync.server.auth.Authenticator;
 import io.epochsync.server.config.Address;
 import io.epochsync.server.config.NodeConfig;
@@ -46,9 +47,6 @@ public final class HttpServer implements AutoCloseable {
   /** A loop that is busy with a burst polls only every few milliseconds. */
   private static final int MAX_ACCEPTS_PER_POLL = 1_024;
 
-  /** Below the state thread, which every request needs, and above the workers. */
-  private static final int IO_THREAD_PRIORITY = Thread.NORM_PRIORITY - 1;
-
   private static final int SHUTDOWN_TIMEOUT_SECONDS = 5;
 
   private final ServerContext context;
@@ -76,7 +74,7 @@ public final class HttpServer implements AutoCloseable {
       Authenticator authenticator,
       @Nullable Supplier<SslContext> tlsContext,
       MeterRegistry registry,
-      Executor workers,
+      Workers workers,
       MemoryPool memory,
       LongSupplier maxPollIntervalMillis,
       Supplier<List<String>> nodeUrls,
@@ -112,7 +110,7 @@ public final class HttpServer implements AutoCloseable {
     eventLoops =
         new MultiThreadIoEventLoopGroup(
             threadCount,
-            new DefaultThreadFactory(WarmUpThreads.qualifyPoolName("http"), IO_THREAD_PRIORITY),
+            new DefaultThreadFactory(WarmUpThreads.qualifyPoolName("http")),
             EpollIoHandler.newFactory()) {
           @Override
           protected IoEventLoop newChild(
@@ -123,7 +121,8 @@ public final class HttpServer implements AutoCloseable {
                     executor,
                     handlers,
                     memory.getGrantedBytes(MemoryGrant.RESPONSES) / threadCount,
-                    dependencies.maxPollIntervalMillis());
+                    dependencies.maxPollIntervalMillis(),
+                    dependencies.workers().createStarvationMeter());
             memory.trackUsage(MemoryGrant.RESPONSES, loop.thread::getResponseBytes);
             return loop;
           }

@@ -1,5 +1,6 @@
 package io.epochsync.server.http;
 
+import io.epochsync.consensus.runtime.StarvationMeter;
 import io.netty.util.concurrent.EventExecutor;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
@@ -31,6 +32,7 @@ final class IoThread {
   final EgressWindow egress;
 
   private final EventExecutor executor;
+  private final StarvationMeter starvation;
   private final long responseBudgetBytes;
   private final HandshakeQueue handshakes = new HandshakeQueue();
   private final Queue<Runnable> egressTasks = new ArrayDeque<>();
@@ -45,7 +47,8 @@ final class IoThread {
 
   private long sliceBytes;
 
-  IoThread(EventExecutor executor, long responseBudgetBytes) {
+  IoThread(EventExecutor executor, long responseBudgetBytes, StarvationMeter starvation) {
+    this.starvation = starvation;
     this.executor = executor;
     egress = new EgressWindow(executor, this::queueEgressTask);
     this.responseBudgetBytes = responseBudgetBytes;
@@ -152,6 +155,7 @@ final class IoThread {
         }
       }
     } finally {
+      starvation.recordSlice(nowNanos, hasBulkTasks());
       isBulkRunScheduled = false;
       scheduleBulkRun();
     }

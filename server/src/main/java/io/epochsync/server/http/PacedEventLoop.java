@@ -1,5 +1,6 @@
 package io.epochsync.server.http;
 
+import io.epochsync.consensus.runtime.StarvationMeter;
 import io.netty.channel.IoEventLoopGroup;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.SingleThreadIoEventLoop;
@@ -28,10 +29,11 @@ final class PacedEventLoop extends SingleThreadIoEventLoop {
       Executor executor,
       IoHandlerFactory handlers,
       long responseBudgetBytes,
-      LongSupplier maxIntervalMillis) {
+      LongSupplier maxIntervalMillis,
+      StarvationMeter starvation) {
     super(group, executor, handlers);
     this.maxIntervalMillis = maxIntervalMillis;
-    thread = new IoThread(this, responseBudgetBytes);
+    thread = new IoThread(this, responseBudgetBytes, starvation);
   }
 
   /** Returns the time in which a batch fills, if the last one took {@code elapsedNanos}. */

@@ -1,9 +1,9 @@
 package io.epochsync.server.http;
 
+import io.epochsync.consensus.runtime.Workers;
 import io.epochsync.server.auth.Authenticator;
 import io.epochsync.server.config.NodeConfig;
 import io.epochsync.server.json.EventCache;
-import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +23,7 @@ record ServerContext(
     HttpMetrics metrics,
     EventCache eventCache,
     PauseDetector pauses,
-    Executor workers,
+    Workers workers,
     Supplier<@Nullable String> historyId) {
   long getReadTimeoutNanos() {
     return TimeUnit.SECONDS.toNanos(limits.readTimeoutSeconds());

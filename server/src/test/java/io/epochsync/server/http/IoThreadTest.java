@@ -2,6 +2,7 @@ package io.epochsync.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochsync.consensus.runtime.StarvationMeter;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.util.concurrent.ImmediateEventExecutor;
 import org.junit.jupiter.api.Test;
@@ -9,7 +10,9 @@ import org.junit.jupiter.api.Test;
 final class IoThreadTest {
   private static final int BUDGET_BYTES = 64 << 20;
 
-  private final IoThread thread = new IoThread(ImmediateEventExecutor.INSTANCE, BUDGET_BYTES);
+  private final IoThread thread =
+      new IoThread(
+          ImmediateEventExecutor.INSTANCE, BUDGET_BYTES, new StarvationMeter(() -> 0, () -> {}));
 
   @Test
   void slicesGrowWithTheBytesThatASocketAcceptedWithoutBlocking() {

@@ -6,6 +6,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochsync.cluster.api.ResponseChannel;
+import io.epochsync.consensus.runtime.WorkClass;
+import io.epochsync.consensus.runtime.WorkerPool;
 import io.epochsync.core.testing.Conditions;
 import io.epochsync.server.TestConfig;
 import io.epochsync.server.auth.Authenticator;
@@ -18,13 +20,12 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import javax.net.SocketFactory;
@@ -41,7 +42,7 @@ final class TestServer implements AutoCloseable {
   private final BlockingQueue<ResponseChannel> channels = new LinkedBlockingQueue<>();
   private final BlockingQueue<CompletableFuture<Boolean>> blockedThreads =
       new LinkedBlockingQueue<>();
-  private final ExecutorService workers = Executors.newSingleThreadExecutor();
+  private final WorkerPool workers = new WorkerPool(1, Thread.ofPlatform().daemon().factory());
   private final SharedSecret secret;
   private final SocketFactory sockets;
   private final @Nullable TlsContexts tls;
@@ -128,10 +129,12 @@ final class TestServer implements AutoCloseable {
     return requireNonNull(channels.poll(Conditions.TIMEOUT.toSeconds(), TimeUnit.SECONDS));
   }
 
-  /** Occupies the only worker until the returned future is completed. */
+  /** Occupies all three workers until the returned future is completed. */
   CompletableFuture<Boolean> blockWorker() {
     CompletableFuture<Boolean> release = new CompletableFuture<>();
-    workers.execute(release::join);
+    for (int count = 0; count < 3; count++) {
+      workers.execute(WorkClass.CONSENSUS, release::join);
+    }
     return release;
   }
 
@@ -165,7 +168,7 @@ final class TestServer implements AutoCloseable {
   @Override
   public void close() {
     server.close();
-    workers.shutdownNow();
+    workers.close(Duration.ZERO);
     if (tls != null) {
       tls.close();
     }

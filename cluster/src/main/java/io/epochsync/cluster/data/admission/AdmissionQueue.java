@@ -6,6 +6,7 @@ import io.epochsync.cluster.api.RequestDeadline;
 import io.epochsync.cluster.runtime.QueueStatistics;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
+import io.epochsync.consensus.runtime.WorkClass;
 import io.epochsync.protocol.ApiException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -26,7 +27,7 @@ public final class AdmissionQueue {
   /** The {@code maxHoldMillis} of a queue whose tasks count until they end. */
   static final long NO_HOLD_LIMIT = Long.MAX_VALUE;
 
-  private static final long SLICE_MILLIS = 2;
+  private static final long SLICE_MILLIS = 1;
   private static final long RECENT_MILLIS = 1_000;
   private static final long EXPIRY_INTERVAL_MILLIS = 500;
 
@@ -36,6 +37,7 @@ public final class AdmissionQueue {
   private static final long MIN_BUSY_MILLIS_TO_REFUSE = 5_000;
 
   private final EventLoop loop;
+  private final WorkClass workClass;
   private final String name;
   private final LongSupplier window;
   private final long maxQueuedWeight;
@@ -69,17 +71,20 @@ public final class AdmissionQueue {
 
   public AdmissionQueue(
       EventLoop loop, String name, LongSupplier window, long maxQueuedWeight, long maxHoldMillis) {
-    this(loop, name, window, maxQueuedWeight, () -> maxHoldMillis);
+    this(loop, WorkClass.LIVE, name, window, maxQueuedWeight, () -> maxHoldMillis);
   }
 
+  /** Waiting tasks start in {@code workClass}. */
   AdmissionQueue(
       EventLoop loop,
+      WorkClass workClass,
       String name,
       LongSupplier window,
       long maxQueuedWeight,
       LongSupplier maxHoldMillis) {
     this.maxHoldMillis = maxHoldMillis;
     this.loop = loop;
+    this.workClass = workClass;
     this.name = name;
     this.window = window;
     this.maxQueuedWeight = maxQueuedWeight;
@@ -214,7 +219,7 @@ public final class AdmissionQueue {
   void scheduleDrain() {
     if (!isDrainScheduled && !queue.isEmpty()) {
       isDrainScheduled = true;
-      loop.execute(this::startWaiters);
+      loop.execute(workClass, this::startWaiters);
     }
   }
 
@@ -226,7 +231,7 @@ public final class AdmissionQueue {
     long endMillis = loop.getMonotonicMillis() + SLICE_MILLIS;
     while (!isPaused && runningWeight < window.getAsLong() && !queue.isEmpty()) {
       if (loop.getMonotonicMillis() >= endMillis) {
-        loop.schedule(0, this::startWaiters);
+        loop.execute(workClass, this::startWaiters);
         return;
       }
       startWaiter(queue.remove());

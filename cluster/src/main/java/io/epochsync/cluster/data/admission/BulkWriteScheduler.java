@@ -3,6 +3,7 @@ package io.epochsync.cluster.data.admission;
 import io.epochsync.cluster.api.RequestDeadline;
 import io.epochsync.cluster.runtime.QueueStatistics;
 import io.epochsync.consensus.runtime.EventLoop;
+import io.epochsync.consensus.runtime.WorkClass;
 import io.epochsync.core.model.PartitionTable;
 import java.util.HashMap;
 import java.util.List;
@@ -52,7 +53,13 @@ public final class BulkWriteScheduler {
     this.maxQueuedBytes = maxQueuedBytes;
     releases = new ReleaseQueues(loop);
     shardQueue =
-        new AdmissionQueue(loop, "writes", limit::getBytes, maxQueuedBytes, this::getHoldMillis);
+        new AdmissionQueue(
+            loop,
+            WorkClass.BULK_PUSH,
+            "writes",
+            limit::getBytes,
+            maxQueuedBytes,
+            this::getHoldMillis);
     loop.schedule(ADJUSTMENT_INTERVAL_MILLIS, this::adjustLimit);
   }
 
@@ -174,10 +181,11 @@ public final class BulkWriteScheduler {
   private AdmissionQueue createPartitionQueue(int partition) {
     return new AdmissionQueue(
         loop,
+        WorkClass.BULK_PUSH,
         "writes to partition " + partition,
         limit::getBytes,
         maxQueuedBytes,
-        AdmissionQueue.NO_HOLD_LIMIT);
+        () -> AdmissionQueue.NO_HOLD_LIMIT);
   }
 
   private void adjustLimit() {

@@ -74,7 +74,7 @@ public final class SharedBuilds {
     }
   }
 
-  private record Running(long stamp, CompletableFuture<?> result) {}
+  private record Running(long stamp, EventLoop.Priority priority, CompletableFuture<?> result) {}
 
   private record Pending<T>(
       SharedBuild<T> build,
@@ -184,13 +184,16 @@ public final class SharedBuilds {
         return completedFuture(Optional.of(cached));
       }
       Running other = running.get(build.getKey());
-      if (other != null && other.stamp >= build.getRequiredStamp()) {
+      // A job of a lower priority can wait for seconds.
+      if (other != null
+          && other.stamp >= build.getRequiredStamp()
+          && other.priority.compareTo(priority) <= 0) {
         return (CompletableFuture<Optional<SharedBuild.Stamped<T>>>) other.result;
       }
       visitPayload(cached, Payload::retain);
       Pending<T> next =
           new Pending<>(build, build.createJob(cached), cached, new CompletableFuture<>());
-      running.put(build.getKey(), new Running(next.job.stamp(), next.result));
+      running.put(build.getKey(), new Running(next.job.stamp(), priority, next.result));
       pending.add(next);
       if (pending.size() == MAX_BATCH_BUILDS) {
         submit();

@@ -57,7 +57,7 @@ public final class StateLoader {
   /** Returns the result of {@code query}, which changes nothing and runs again after each miss. */
   public <T> CompletableFuture<T> runQuery(Function<Partition, T> query) {
     return runOperation(
-        EventLoop.Priority.READ,
+        EventLoop.Priority.LIVE_READ,
         prefetch ->
             replica.getState().store.attempt(prefetch, () -> query.apply(replica.getState())),
         CompletableFuture::completedFuture);

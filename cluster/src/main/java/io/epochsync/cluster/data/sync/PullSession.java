@@ -172,7 +172,7 @@ final class PullSession implements GatedTransmission.Sender {
             .acquire()
             .thenCompose(_ -> lostCursors.checkPosition(replica, teamName, position))
             .thenCompose(_ -> recordPull()),
-        _ -> loop.executeBulk(waiter),
+        _ -> loop.execute(classifier.getCurrentClass().workClass, waiter),
         pull::fail);
   }
 
@@ -249,7 +249,7 @@ final class PullSession implements GatedTransmission.Sender {
     }
     quietUntilMillis = nowMillis + (page.hasMore ? 0 : HEARTBEAT_MILLIS);
     if (!page.isLast) {
-      loop.executeBulk(waiter);
+      loop.execute(classifier.getCurrentClass().workClass, waiter);
     } else if (quietTimer != null) {
       quietTimer.cancel();
     }

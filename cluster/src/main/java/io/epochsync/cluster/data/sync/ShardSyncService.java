@@ -20,6 +20,7 @@ import io.epochsync.cluster.runtime.MemoryGrant;
 import io.epochsync.cluster.spi.ClusterView;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
+import io.epochsync.consensus.runtime.WorkClass;
 import io.epochsync.core.cursor.CursorCodec;
 import io.epochsync.core.model.PartitionTable;
 import io.epochsync.core.model.TeamRef;
@@ -129,6 +130,7 @@ public final class ShardSyncService implements SyncService {
     HistoryCheck histories = new HistoryCheck(view, cursors, replicas, router, caller, plan);
     return ApiCalls.runOnLoop(
         loop,
+        plan.isBulk ? WorkClass.BULK_PUSH : WorkClass.LIVE,
         () -> {
           requireOpenCluster(caller);
           if (mutations.isEmpty()) {
