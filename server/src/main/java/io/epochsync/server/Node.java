@@ -22,6 +22,7 @@ import io.epochsync.server.api.Services;
 import io.epochsync.server.auth.Authenticator;
 import io.epochsync.server.config.NodeConfig;
 import io.epochsync.server.files.FileServices;
+import io.epochsync.server.http.ConnectionLimit;
 import io.epochsync.server.http.HttpServer;
 import io.epochsync.server.http.KernelCheck;
 import io.epochsync.server.tls.TlsContexts;
@@ -326,6 +327,8 @@ public final class Node implements AutoCloseable {
             readiness,
             clusterNode::getClientUrls);
     Workers workers = loop.getWorkers();
+    ConnectionLimit connectionLimit =
+        new ConnectionLimit(config.limits().getConnectionLimit(), System::nanoTime);
     HttpServer.Dependencies dependencies =
         new HttpServer.Dependencies(
             authenticator,
@@ -333,6 +336,7 @@ public final class Node implements AutoCloseable {
             registry,
             workers,
             memory,
+            connectionLimit,
             () -> 2 * loop.getBatchingMillis(),
             clusterNode::getClientUrls,
             clusterNode::findOpenHistoryId);
@@ -340,7 +344,7 @@ public final class Node implements AutoCloseable {
             new HttpServer(
                 config,
                 ApiRoutes.createRoutes(
-                    services, registry, workers.getExecutor(WorkClass.BULK_PUSH)),
+                    services, registry, workers.getExecutor(WorkClass.BULK_PUSH), connectionLimit),
                 dependencies))
         .listen(config.client().listen());
   }

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochsync.client.Edit;
 import io.epochsync.cluster.api.PageClass;
 import io.epochsync.cluster.api.SyncService;
+import io.epochsync.protocol.ErrorCode;
+import io.epochsync.protocol.Event;
 import io.epochsync.protocol.Limits;
 import io.epochsync.protocol.Operation;
 import io.epochsync.protocol.Operations;
@@ -13,6 +15,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 final class PageClassTest {
   private final Scenario scenario = new Scenario(1);
@@ -45,6 +49,44 @@ final class PageClassTest {
     }
 
     assertThat(pullPages()).startsWith(PageClass.LIVE).endsWith(PageClass.CATCH_UP).isSorted();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"BINARY", "JSON"})
+  void nodeThatIsShortOfConnectionsSendsRemovalsAndThenRefusesACatchUp(
+      SyncService.PageEncoding encoding) {
+    scenario.importPatient("p2", "north");
+    pullPages();
+    reader.takeEvents();
+    pushRecords("offline", 2_100);
+    scenario.awaitResult(scenario.administrator.assignPatient("p2", List.of("south")));
+
+    pullDuringShortage(encoding, false);
+    assertThat(reader.takeEvents()).first().isInstanceOf(Event.RemovePatient.class);
+
+    pullDuringShortage(encoding, false);
+    assertThat(reader.takeEvents()).isEmpty();
+    assertThat(reader.getLastRefusal().getCode()).isEqualTo(ErrorCode.OVERLOADED);
+  }
+
+  @Test
+  void nodeThatIsShortOfConnectionsServesAPollAndKeepsNoNewStream() {
+    reader.takeEvents();
+    pushRecords("online", 20);
+
+    pullDuringShortage(SyncService.PageEncoding.BINARY, false);
+    assertThat(reader.takeEvents()).hasSize(20);
+    assertThat(reader.getLastRefusal()).isNull();
+
+    pullDuringShortage(SyncService.PageEncoding.BINARY, true);
+    assertThat(reader.getLastRefusal().getCode()).isEqualTo(ErrorCode.OVERLOADED);
+  }
+
+  private void pullDuringShortage(SyncService.PageEncoding encoding, boolean follow) {
+    DirectReader.Pull pull =
+        reader.startPull(scenario.leader, Limits.MIN_PAGE_BYTES, encoding, follow);
+    pull.socket().refuseLongPull();
+    scenario.awaitResult(pull.end());
   }
 
   private void pushRecords(String prefix, int count) {

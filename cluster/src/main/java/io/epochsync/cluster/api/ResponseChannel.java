@@ -33,6 +33,11 @@ public interface ResponseChannel {
   /** Returns the user of an administrator's or a reviewer's token, or null for a tablet. */
   @Nullable String findAdministrator();
 
+  /** Returns a refusal if the node has no connection left for a pull that would take long. */
+  default @Nullable ApiException findLongPullRefusal() {
+    return null;
+  }
+
   /** Returns false once the connection has closed. */
   boolean isOpen();
 

@@ -10,7 +10,7 @@ public enum WorkClass {
   /** Messages of peers and other shards, syncs of the log, and entries that a write waits for. */
   CONSENSUS(30),
 
-  /** The calls that revoke, suspend or purge, and the ends of the pages that they wait for. */
+  /** The start of a call that revokes, suspends or purges. Its later steps are messages. */
   REMOVAL(5),
 
   /** Live writes, polls, other short requests, and the later steps of admitted bulk writes. */

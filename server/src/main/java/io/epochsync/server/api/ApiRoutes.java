@@ -1,6 +1,7 @@
 package io.epochsync.server.api;
 
 import io.epochsync.core.model.Lists;
+import io.epochsync.server.http.ConnectionLimit;
 import io.epochsync.server.http.Route;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.util.List;
@@ -18,11 +19,14 @@ public final class ApiRoutes {
   private ApiRoutes() {}
 
   public static List<Route> createRoutes(
-      Services services, PrometheusMeterRegistry registry, Executor workers) {
+      Services services,
+      PrometheusMeterRegistry registry,
+      Executor workers,
+      ConnectionLimit connectionLimit) {
     List<Route> accessRoutes = new AccessRoutes(services.admin()).getRoutes();
     HeldRoutes heldRoutes = new HeldRoutes(services.heldWrites());
     return Stream.of(
-            new SyncRoutes(services.sync(), registry, workers).getRoutes(),
+            new SyncRoutes(services.sync(), registry, workers, connectionLimit).getRoutes(),
             accessRoutes,
             List.of(
                 Batch.createRoute(

@@ -14,6 +14,7 @@ import io.epochsync.protocol.Limits;
 import io.epochsync.protocol.MutationResult;
 import io.epochsync.protocol.PullRequest;
 import io.epochsync.server.auth.Permission;
+import io.epochsync.server.http.ConnectionLimit;
 import io.epochsync.server.http.Request;
 import io.epochsync.server.http.Response;
 import io.epochsync.server.http.Route;
@@ -40,10 +41,16 @@ final class SyncRoutes {
 
   private final Supplier<SyncService> service;
   private final Executor workers;
+  private final ConnectionLimit connectionLimit;
   private final Map<MutationResult.Status, Counter> mutationCounters =
       new EnumMap<>(MutationResult.Status.class);
 
-  SyncRoutes(Supplier<SyncService> service, MeterRegistry registry, Executor workers) {
+  SyncRoutes(
+      Supplier<SyncService> service,
+      MeterRegistry registry,
+      Executor workers,
+      ConnectionLimit connectionLimit) {
+    this.connectionLimit = connectionLimit;
     this.workers = workers;
     this.service = service;
     for (MutationResult.Status status : MutationResult.Status.values()) {
@@ -55,7 +62,7 @@ final class SyncRoutes {
   List<Route> getRoutes() {
     return List.of(
         Route.create("POST /v1/push", this::pushMutations, Permission.DEVICE, Permission.WRITE)
-            .withOptions(Route.Option.CHECKS_HISTORY),
+            .withOptions(Route.Option.CHECKS_HISTORY, Route.Option.DEFERS_LONG_WORK),
         Route.create("POST /v1/writes/status", this::readWriteStatuses, Permission.DEVICE),
         Route.createGated("POST /v1/teams/{team}/pull", this::pullPages, Permission.DEVICE)
             .withOptions(Route.Option.ACCEPTS_EXPIRED_TOKEN),
@@ -82,6 +89,10 @@ final class SyncRoutes {
   }
 
   private CompletableFuture<Response> pushInBulk(Request request, RequestDeadline deadline) {
+    ApiException refusal = connectionLimit.findBulkPushRefusal();
+    if (refusal != null) {
+      return CompletableFuture.failedFuture(refusal);
+    }
     // The worker also starts the push, which walks the mutations while they are in its cache.
     return service
         .get()

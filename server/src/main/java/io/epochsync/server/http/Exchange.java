@@ -21,6 +21,7 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
@@ -361,10 +362,14 @@ final class Exchange {
   }
 
   private Executor selectExecutor(Request request) {
-    if (!request.hasSmallBody()) {
-      return server.workers().getExecutor(WorkClass.BULK_PUSH);
+    Set<Route.Option> options = request.match().route().options();
+    if (!request.hasSmallBody() && !options.contains(Route.Option.DEFERS_LONG_WORK)) {
+      return server
+          .workers()
+          .getExecutor(
+              options.contains(Route.Option.IS_REMOVAL) ? WorkClass.REMOVAL : WorkClass.BULK_PUSH);
     }
-    return request.match().route().options().contains(Route.Option.RUNS_ON_WORKER)
+    return options.contains(Route.Option.RUNS_ON_WORKER)
         ? server.workers().getExecutor(WorkClass.LIVE)
         : Runnable::run;
   }

@@ -117,6 +117,11 @@ final class GatedChannel implements ResponseChannel {
   }
 
   @Override
+  public @Nullable ApiException findLongPullRefusal() {
+    return server.connectionLimit().findLongPullRefusal();
+  }
+
+  @Override
   public boolean isOpen() {
     return connection.isOpen();
   }

@@ -44,6 +44,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private int pipelinedBytes;
   private boolean isAwaitingFirstByte;
   private boolean isClosing;
+  private boolean isBusy;
 
   HttpConnection(Channel channel, SocketWriter socket, IoThread thread, ServerContext server) {
     this.channel = channel;
@@ -126,6 +127,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   /** Continues with the next request, or closes the connection. */
   void finishExchange(boolean isKeepAlive) {
     exchange = null;
+    setBusy(false);
     if (!isOpen()) {
       return;
     }
@@ -145,6 +147,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   /** Exempts the connection from eviction, because its request was admitted. */
   void markBusy() {
+    setBusy(isOpen());
     thread.setIdle(this, false);
   }
 
@@ -158,6 +161,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         .closeFuture()
         .addListener(
             _ -> {
+              setBusy(false);
               thread.setIdle(this, false);
               execute(this::onClosed);
             });
@@ -184,6 +188,13 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     } else if (isOpen()) {
       LOGGER.error("resetting a client connection after an internal error", cause);
       resetConnection(ResetCause.INTERNAL_ERROR);
+    }
+  }
+
+  private void setBusy(boolean isNowBusy) {
+    if (isBusy != isNowBusy) {
+      isBusy = isNowBusy;
+      server.connectionLimit().addBusyConnections(isBusy ? 1 : -1);
     }
   }
 

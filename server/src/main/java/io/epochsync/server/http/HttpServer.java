@@ -57,7 +57,6 @@ public final class HttpServer implements AutoCloseable {
   private final ScheduledExecutorService pauseTimer =
       Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("pause-detector", true));
 
-  private final long connectionLimit;
   private final Set<HttpConnection> connections = ConcurrentHashMap.newKeySet();
 
   /**
@@ -76,6 +75,7 @@ public final class HttpServer implements AutoCloseable {
       MeterRegistry registry,
       Workers workers,
       MemoryPool memory,
+      ConnectionLimit connectionLimit,
       LongSupplier maxPollIntervalMillis,
       Supplier<List<String>> nodeUrls,
       Supplier<@Nullable String> historyId) {}
@@ -94,6 +94,7 @@ public final class HttpServer implements AutoCloseable {
             new Router(routes),
             dependencies.authenticator(),
             admission,
+            dependencies.connectionLimit(),
             new Cors(config.cors().allowedOrigins(), dependencies.nodeUrls()),
             new HttpMetrics(registry, routes),
             eventCache,
@@ -105,7 +106,6 @@ public final class HttpServer implements AutoCloseable {
         pauseTimer.scheduleWithFixedDelay(
             context.pauses()::readClocks, 0, PauseDetector.INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
     tlsContext = dependencies.tlsContext();
-    connectionLimit = config.limits().getConnectionLimit();
     int threadCount = config.threads().getHttpCount();
     eventLoops =
         new MultiThreadIoEventLoopGroup(
@@ -196,7 +196,7 @@ public final class HttpServer implements AutoCloseable {
         .addLast(connection.createInputMonitor(), HttpSyntax.createDecoder(), connection);
     connections.add(connection);
     channel.closeFuture().addListener(_ -> connections.remove(connection));
-    if (connections.size() > connectionLimit) {
+    if (connections.size() > context.connectionLimit().maxCount) {
       // The new connection is the only idle one if all others have requests in progress.
       thread.evictIdleConnection();
     }

@@ -36,6 +36,8 @@ public record Route(
     ACCEPTS_EXPIRED_TOKEN,
     /** The handler is too slow for an I/O thread, even without a body. */
     RUNS_ON_WORKER,
+    /** The handler takes little time with any body, so it runs on the I/O thread. */
+    DEFERS_LONG_WORK,
     /** A page of any origin may read the response. */
     ALLOWS_ANY_ORIGIN,
     /** The call changes nothing, although its method is not GET. */

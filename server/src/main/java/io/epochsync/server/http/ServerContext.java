@@ -19,6 +19,7 @@ record ServerContext(
     Router router,
     Authenticator authenticator,
     Admission admission,
+    ConnectionLimit connectionLimit,
     Cors cors,
     HttpMetrics metrics,
     EventCache eventCache,

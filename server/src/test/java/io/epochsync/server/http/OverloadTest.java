@@ -214,6 +214,43 @@ class OverloadTest {
     }
   }
 
+  @Test
+  void refusesLongPullsWhileNineTenthsOfTheConnectionsAreBusy() throws Exception {
+    try (TestServer server = startServer("maxConnections", 10);
+        RawConnection last = server.connect("last")) {
+      List<RawConnection> others = new ArrayList<>();
+      ResponseChannel channel = server.openChannel(last, Frame.MEDIA_TYPE);
+      while (others.size() < 9) {
+        assertThat(channel.findLongPullRefusal()).isNull();
+        others.add(server.connect("other-" + others.size()));
+        server.openChannel(others.getLast(), Frame.MEDIA_TYPE);
+      }
+      assertThat(channel.findLongPullRefusal()).hasMessageContaining("9 of its 10 connections");
+
+      for (RawConnection other : others) {
+        other.close();
+      }
+      Conditions.waitUntil("the end of the shortage", () -> channel.findLongPullRefusal() == null);
+    }
+  }
+
+  @Test
+  void refusesBulkPushesFirstAndForLongerAsTheShortageLasts() {
+    long[] nowNanos = {0};
+    ConnectionLimit limit = new ConnectionLimit(100, () -> nowNanos[0]);
+    limit.addBusyConnections(75);
+    assertThat(limit.findBulkPushRefusal()).isNull();
+    limit.addBusyConnections(1);
+    assertThat(limit.findLongPullRefusal()).isNull();
+    for (int seconds = 0; seconds < 20; seconds++) {
+      assertThat(limit.findBulkPushRefusal().getRetryAfterSeconds())
+          .isEqualTo(Math.max(1, Math.ceilDiv(seconds, 4)));
+      nowNanos[0] += 1_000_000_000;
+    }
+    nowNanos[0] += 2_000_000_000;
+    assertThat(limit.findBulkPushRefusal().getRetryAfterSeconds()).isEqualTo(1);
+  }
+
   private TestServer startServer(String limit, int value) throws Exception {
     return new TestServer(
         directory, Map.of("limits", Map.of(limit, value), "threads", Map.of("http", 1)));

@@ -87,6 +87,7 @@ public final class SimulatedSocket implements ResponseChannel {
   private final List<Transfer> transfers = new ArrayList<>();
   private Speed speed;
   private ApiException refusal;
+  private ApiException longPullRefusal;
   private int openCheckCount;
   private int queuedBytes;
   private long deliveredBytes;
@@ -151,6 +152,16 @@ public final class SimulatedSocket implements ResponseChannel {
     checker.checkRefusal(error);
     refusal = error;
     scheduleDelivery();
+  }
+
+  /** Makes the node act as if it were short of connections. Call it before the pull is served. */
+  public void refuseLongPull() {
+    longPullRefusal = ApiException.createOverload("connections are short", 0);
+  }
+
+  @Override
+  public ApiException findLongPullRefusal() {
+    return longPullRefusal;
   }
 
   @Override

@@ -19,6 +19,7 @@ import io.epochsync.cluster.data.sync.LateNoteCheck;
 import io.epochsync.cluster.spi.ClusterView;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
+import io.epochsync.consensus.runtime.WorkClass;
 import io.epochsync.core.access.AccessOperation;
 import io.epochsync.core.access.AccessOutcome;
 import io.epochsync.core.access.AccessResult;
@@ -113,6 +114,7 @@ public final class NodeAdminService implements AdminService {
   public CompletableFuture<AccessResult> setMembership(
       AdminCall call, String team, String user, boolean isMember, @Nullable Long sourceVersion) {
     return runOnLoop(
+        isMember ? WorkClass.LIVE : WorkClass.REMOVAL,
         () ->
             view.requireTeam(team)
                 .thenCompose(
@@ -132,6 +134,7 @@ public final class NodeAdminService implements AdminService {
             ? new AccessOperation.RevokeSharedDevice()
             : new AccessOperation.RevokeDevice(device);
     return runOnLoop(
+        WorkClass.REMOVAL,
         () ->
             directories
                 .runCall(call, target, revocation)
@@ -146,6 +149,7 @@ public final class NodeAdminService implements AdminService {
   public CompletableFuture<AccessResult> setSuspension(
       AdminCall call, String user, boolean isSuspended) {
     return runOnLoop(
+        isSuspended ? WorkClass.REMOVAL : WorkClass.LIVE,
         () -> {
           if (isSuspended && user.equals(call.actor())) {
             throw new ApiException(
@@ -245,7 +249,7 @@ public final class NodeAdminService implements AdminService {
   @Override
   public CompletableFuture<List<ImportOutcome>> importPatients(
       AdminCall call, List<ImportedPatient> patients) {
-    return runOnLoop(() -> createImport(call, patients).run());
+    return runOnLoop(WorkClass.BULK_PUSH, () -> createImport(call, patients).run());
   }
 
   @Override
@@ -287,7 +291,7 @@ public final class NodeAdminService implements AdminService {
 
   @Override
   public CompletableFuture<AccessResult> purge(AdminCall call, PurgeRequest request) {
-    return runOnLoop(() -> purges.purge(call, request));
+    return runOnLoop(WorkClass.REMOVAL, () -> purges.purge(call, request));
   }
 
   @Override
@@ -310,10 +314,16 @@ public final class NodeAdminService implements AdminService {
     return directories.getPartition(target.id());
   }
 
-  /** Fails if partitions disagree. Only the steps that the export needs bypass it. */
   private <T> CompletableFuture<T> runOnLoop(Supplier<CompletableFuture<T>> call) {
+    return runOnLoop(WorkClass.LIVE, call);
+  }
+
+  /** Fails if partitions disagree. Only the steps that the export needs bypass it. */
+  private <T> CompletableFuture<T> runOnLoop(
+      WorkClass workClass, Supplier<CompletableFuture<T>> call) {
     return ApiCalls.runOnLoop(
         loop,
+        workClass,
         () -> {
           InconsistencyRecord inconsistency = view.findInconsistency();
           if (inconsistency != null) {

@@ -108,6 +108,9 @@ final class PullSession implements GatedTransmission.Sender {
   /** Whether the response has ended while a page was pending. */
   private boolean hasEnded;
 
+  /** Whether the pull has passed {@link #refuseLongPull}. */
+  private boolean mayTakeLong;
+
   private record SentPage(Cursor cursor, int stateCount, boolean hasMore, boolean isLast) {}
 
   PullSession(
@@ -295,6 +298,9 @@ final class PullSession implements GatedTransmission.Sender {
       pull.refuseOutdatedClient();
       return;
     }
+    if (plan.isEmpty() && (isFollowing || pull.request().waitSeconds() > 0) && refuseLongPull()) {
+      return;
+    }
     if (plan.isEmpty() && loop.getMonotonicMillis() < quietUntilMillis) {
       position = new StartPosition.At(plan.cursor());
       awaitEvents();
@@ -304,6 +310,13 @@ final class PullSession implements GatedTransmission.Sender {
       pull.channel().setBacklog(PullPlanner.measureBacklog(team, plan));
     }
     classifier.recordPlan(team, position, plan);
+    if (!mayTakeLong
+        && classifier.getCurrentClass() != PageClass.LIVE
+        && plan.scope().hasRecordData()
+        && state.store.findLoaded(() -> planner.planRemovals(team, position)) == null
+        && refuseLongPull()) {
+      return;
+    }
     if (!hasExpired && !pull.request().hasPriorityPatients()) {
       unsentWork.recordPlan(team, position, plan);
     }
@@ -334,6 +347,17 @@ final class PullSession implements GatedTransmission.Sender {
       reserveMemory(plan, builder);
       sendWhenBuilt(queue.submit(1, () -> builder.build(classifier.getCurrentClass())));
     }
+  }
+
+  /** Ends a pull that has got its removals if connections are short, and returns whether it did. */
+  private boolean refuseLongPull() {
+    ApiException refusal = mayTakeLong ? null : pull.channel().findLongPullRefusal();
+    mayTakeLong = refusal == null;
+    if (refusal != null) {
+      hasEnded = true;
+      failPage(refusal);
+    }
+    return hasEnded;
   }
 
   private void startKeepalive() {
