@@ -137,7 +137,7 @@ final class PatientImport {
   private CompletableFuture<List<Encoded>> preparePatients() {
     CompletableFuture<List<Encoded>> encoding = new CompletableFuture<>();
     loop.runInBackground(
-        EventLoop.Priority.BULK_READ,
+        EventLoop.Priority.BULK_WRITE,
         () -> patients.stream().map(PatientImport::encode).toList(),
         encoding::complete);
     return (findCachedTeams()

@@ -109,7 +109,7 @@ public final class BlockMerger {
 
   private CompletableFuture<List<SealedBlocks.Merge>> planMerges(Target target) {
     return target.replica.loader.runOperation(
-        EventLoop.Priority.BULK_READ,
+        EventLoop.Priority.BACKGROUND,
         prefetch ->
             target.replica.isServing(target.state)
                 ? target.state.store.attempt(prefetch, target.team::planBlockMerges)

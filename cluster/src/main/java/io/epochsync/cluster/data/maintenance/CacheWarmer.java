@@ -285,7 +285,7 @@ public final class CacheWarmer {
       remainingPacedBuilds -= target.isPaced() ? 1 : 0;
       Futures.onComplete(
           loop,
-          builds.load(target.replica.store, current.builds.remove(), EventLoop.Priority.BULK_READ),
+          builds.load(target.replica.store, current.builds.remove(), EventLoop.Priority.BACKGROUND),
           _ -> finishBuild(),
           _ -> finishBuild());
     }

@@ -55,7 +55,7 @@ public final class MemoryMonitor {
     pool.trackUsage(MemoryGrant.PAGES, pageMemory::getUsedBytes);
     if (isHeapPreTouched()) {
       loop.runInBackground(
-          EventLoop.Priority.BULK_READ,
+          EventLoop.Priority.MAINTENANCE,
           () -> {
             caches.memory().preTouch();
             return true;

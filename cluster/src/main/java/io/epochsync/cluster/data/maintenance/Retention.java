@@ -77,7 +77,7 @@ public final class Retention {
                     log ->
                         replica
                             .store
-                            .runJob(EventLoop.Priority.BULK_READ, log.search::applyAsLong)
+                            .runJob(EventLoop.Priority.BACKGROUND, log.search::applyAsLong)
                             .thenCompose(
                                 offset ->
                                     offset > log.horizon.getAsLong() && !request.isDryRun
