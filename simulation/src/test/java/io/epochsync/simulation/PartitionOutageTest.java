@@ -26,6 +26,8 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The calls that concern every partition, while the only replica of one is cut off. */
 final class PartitionOutageTest {
@@ -101,11 +103,15 @@ final class PartitionOutageTest {
         .allMatch(page -> List.of(lostPartition).equals(page.unavailablePartitions()));
   }
 
-  @Test
-  void suspensionTakesEffectAndNamesThePendingPartition() {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void suspensionTakesEffectAndNamesThePendingPartition(int partitionOffset) {
     String user =
         patients.stream()
-            .filter(id -> getDirectoryPartition(Target.ofUser(id)) != lostPartition)
+            .filter(
+                id ->
+                    getDirectoryPartition(Target.ofUser(id))
+                        == (lostPartition + partitionOffset) % 4)
             .findFirst()
             .orElseThrow();
     scenario.awaitResult(scenario.administrator.setMembership("north", user, true));

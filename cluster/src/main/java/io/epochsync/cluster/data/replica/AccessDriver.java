@@ -58,6 +58,9 @@ public final class AccessDriver {
                         confirmRemoval(replica, leader, operation, result).thenApply(_ -> result));
           });
 
+  /** A request times out this much before its caller, which then learns what is pending. */
+  private static final long ANSWER_MARGIN_MILLIS = LeaderCaller.MIN_RETRY_MILLIS / 2;
+
   private final EventLoop loop;
   private final DataPlaneConfig config;
   private final FenceTracker fences;
@@ -219,7 +222,7 @@ public final class AccessDriver {
               new CompletableFuture<>(),
               new CompletableFuture<>(),
               loop.schedule(
-                  config.requestTimeoutMillis(),
+                  config.requestTimeoutMillis() - ANSWER_MARGIN_MILLIS,
                   () ->
                       failRequest(
                           requestId,

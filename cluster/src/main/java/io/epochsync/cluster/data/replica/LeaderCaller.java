@@ -5,6 +5,9 @@ import java.util.function.Supplier;
 
 /** Sends a replica's requests to the leaders of partitions. Runs on the event loop. */
 public interface LeaderCaller {
+  /** A call that fails with less time than this before its deadline is not repeated. */
+  long MIN_RETRY_MILLIS = 200;
+
   /**
    * Sends {@code request} to the leader of {@code partition}, and retries until the request
    * timeout.

@@ -481,7 +481,7 @@ public final class PartitionRouter implements LeaderCaller {
     private void retry(Throwable failure) {
       long delayMillis = Backoff.REQUEST.getDelayMillis(attemptCount++);
       if (!(failure instanceof UnavailableException)
-          || loop.getMonotonicMillis() + delayMillis >= deadlineMillis) {
+          || loop.getMonotonicMillis() + MIN_RETRY_MILLIS >= deadlineMillis) {
         result.completeExceptionally(failure);
       } else {
         loop.schedule(delayMillis, this::attempt);
