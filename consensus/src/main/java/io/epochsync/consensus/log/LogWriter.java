@@ -36,16 +36,11 @@ final class LogWriter {
   private static final long MAX_UNUSED_RESERVE_BYTES = 32 << 20;
   private static final long SPACE_CHECK_MILLIS = 250;
 
-  /**
-   * The least time between two syncs while several groups write at once. A sync and its frames cost
-   * as much CPU as dozens of small entries. A single writer and a large batch never wait.
-   */
-  private static final long PACED_SYNC_MILLIS = 3;
-
-  private static final int PACED_GROUP_COUNT = 3;
+  /** A batch of this size does not wait for the {@link SyncCycle}. */
   private static final int UNPACED_BATCH_BYTES = 256 << 10;
 
   final SegmentFiles files;
+  final SyncCycle cycle;
 
   private final Disk disk;
   private final ConsensusConfig config;
@@ -82,7 +77,6 @@ final class LogWriter {
   private volatile long writeStartMillis;
   private volatile long diskFullMillis;
   private volatile long withheldEntriesMillis = Long.MIN_VALUE;
-  private volatile boolean isWriting;
   private volatile boolean isWriteBlocked;
   private volatile boolean isSpaceLow;
   private volatile boolean isReserveUsed;
@@ -113,7 +107,8 @@ final class LogWriter {
     }
   }
 
-  LogWriter(Disk disk, ConsensusConfig config, int shardCount) {
+  LogWriter(Disk disk, ConsensusConfig config, int shardCount, SyncCycle cycle) {
+    this.cycle = cycle;
     this.disk = disk;
     this.config = config;
     files = new SegmentFiles(disk, config.segmentBytes());
@@ -199,14 +194,14 @@ final class LogWriter {
   }
 
   private long getWriteAgeMillis(long nowMillis) {
-    return isWriting ? nowMillis - writeStartMillis : 0;
+    return cycle.isWriting() ? nowMillis - writeStartMillis : 0;
   }
 
   /**
    * Returns whether one write has run since before {@code limitMillis}, although there is space.
    */
   boolean isHungSince(long limitMillis) {
-    return isWriting && !isWriteBlocked && writeStartMillis < limitMillis;
+    return cycle.isWriting() && !isWriteBlocked && writeStartMillis < limitMillis;
   }
 
   void recordWithheldEntries(long nowMillis) {
@@ -349,11 +344,11 @@ final class LogWriter {
   }
 
   private void scheduleWrite(WriteAheadLog caller) {
-    if (!isWriting && !unsyncedBatches.isEmpty()) {
+    if (!cycle.isWriting() && !unsyncedBatches.isEmpty()) {
       EventLoop loop = caller.loop;
       Runnable writeTask = () -> writeNextBatch(caller);
       writeStartMillis = loop.getMonotonicMillis();
-      isWriting = true;
+      cycle.setWriting(true);
       if (writeStartMillis < nextWriteMillis
           && unsyncedBatches.element().buffer().writerIndex() < UNPACED_BATCH_BYTES) {
         loop.schedule(nextWriteMillis - writeStartMillis, () -> loop.executeAfterBatch(writeTask));
@@ -373,11 +368,10 @@ final class LogWriter {
       if (batch == openBatch) {
         openBatch = null;
       }
-      // A sync causes two rounds of frames: the entries and their acknowledgements.
-      long intervalMillis = Math.max(PACED_SYNC_MILLIS, 2 * caller.loop.getBatchingMillis());
       long startMillis = caller.loop.getMonotonicMillis();
       nextWriteMillis =
-          startMillis + (batch.countGroups() >= PACED_GROUP_COUNT ? intervalMillis : 0);
+          startMillis
+              + cycle.startSync(batch.countGroups(), caller.loop.getConcurrentBatchingMillis());
       // Further shards can subscribe to the original.
       started =
           new Batch(batch.location(), batch.buffer(), new LinkedHashMap<>(batch.logsByShard()));
@@ -406,7 +400,8 @@ final class LogWriter {
       if (batch.buffer().capacity() <= 2 * BATCH_BYTES && spareBuffers.size() < 2) {
         spareBuffers.push(batch.buffer());
       }
-      isWriting = false;
+      cycle.awaitShards(batch.logsByShard().size());
+      cycle.setWriting(false);
       scheduleWrite(caller);
     }
     batch.notifyShards(caller, (shardLog, logs) -> shardLog.onSynced(syncedLocation, logs));

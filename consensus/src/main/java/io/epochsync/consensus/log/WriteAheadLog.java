@@ -60,8 +60,8 @@ public final class WriteAheadLog {
    * of {@code main}. The future fails if the log cannot be used.
    */
   public static CompletableFuture<List<WriteAheadLog>> open(
-      Shard main, Disk disk, ConsensusConfig config) {
-    LogWriter writer = new LogWriter(disk, config, main.getCount());
+      Shard main, Disk disk, ConsensusConfig config, SyncCycle cycle) {
+    LogWriter writer = new LogWriter(disk, config, main.getCount(), cycle);
     List<WriteAheadLog> logs =
         main.listAll().stream().map(shard -> new WriteAheadLog(shard, writer, config)).toList();
     IntFunction<WriteAheadLog> ownerLookup = group -> logs.get(main.getOwnerIndex(group));
@@ -281,6 +281,8 @@ public final class WriteAheadLog {
     while (!syncWaiters.isEmpty() && isSynced(syncWaiters.element().location())) {
       syncWaiters.remove().future().complete(null);
     }
+    // The flush of the released messages is already queued.
+    loop.executeAfterBatch(writer.cycle::finishShard);
   }
 
   <T> void runOrHalt(

@@ -53,7 +53,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   private static final double MAX_BATCHING_CPU_LOAD = 0.75;
   private static final long MAX_BATCHING_MILLIS = 5;
 
-  private static final int PACED_TASKS_PER_WINDOW = 150;
+  private static final int PACED_TASKS_PER_WINDOW = 75;
   private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   private final ClassQueues tasks = new ClassQueues(1, System.nanoTime());
@@ -182,6 +182,11 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   @Override
   public long getBatchingMillis() {
     return isPaced ? pacedBatchingMillis : 0;
+  }
+
+  @Override
+  public long getConcurrentBatchingMillis() {
+    return pacedBatchingMillis;
   }
 
   /** Sets the busy share of the machine's CPU time. Any thread may call this method. */

@@ -2,6 +2,7 @@ package io.epochsync.consensus.peer;
 
 import io.epochsync.consensus.log.Encoding;
 import io.epochsync.consensus.log.MalformedRecordException;
+import io.epochsync.consensus.log.SyncCycle;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Network;
 import io.epochsync.consensus.runtime.Shard;
@@ -13,13 +14,14 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Packs the messages of all shards into one frame per peer, and passes each received message to its
- * shard. A busy node sends frames at most once in {@link EventLoop#getBatchingMillis}. Owned by the
- * main shard's loop.
+ * shard. A busy node sends its frames at the end of each {@link SyncCycle}, and at most once in
+ * {@link EventLoop#getBatchingMillis}. Owned by the main shard's loop.
  */
 public final class PeerTransport implements Network.Receiver {
   static final int FRAME_BYTES = 256 << 10;
@@ -30,21 +32,33 @@ public final class PeerTransport implements Network.Receiver {
   private final Shard main;
   private final EventLoop loop;
   private final Network network;
+  private final SyncCycle syncCycle;
   private final AtomicReferenceArray<Messenger> messengers;
   private final ShardInboxes inboxes;
   private final NavigableMap<Integer, ByteBuf> openFrames = new TreeMap<>();
   private final Deque<ByteBuf> spareBuffers = new ArrayDeque<>();
   private final Runnable flushTask = this::flush;
-  private long nextSendMillis = Long.MIN_VALUE;
+  private EventLoop.@Nullable Timer flushTimer;
+  private long lastSendMillis = Long.MIN_VALUE / 2;
   private boolean isFlushScheduled;
 
+  /** Whether a sync has ended since the first message of the open frames. */
+  private boolean hasSyncEnded;
+
   /** Create the {@link Messenger} of every shard before the network starts. */
-  public PeerTransport(Shard main, Network network) {
+  public PeerTransport(Shard main, Network network, SyncCycle syncCycle) {
     this.main = main;
     this.loop = main.getLoop();
     this.network = network;
     messengers = new AtomicReferenceArray<>(main.getCount());
     inboxes = new ShardInboxes(main, messengers::get);
+    this.syncCycle = syncCycle;
+    syncCycle.setEndListener(
+        () -> {
+          if (loop.getConcurrentBatchingMillis() > 0) {
+            main.sendTask(Shard.MAIN_INDEX, this::onSyncEnded);
+          }
+        });
   }
 
   @Override
@@ -133,14 +147,32 @@ public final class PeerTransport implements Network.Receiver {
     }
   }
 
+  private void onSyncEnded() {
+    hasSyncEnded = isFlushScheduled;
+    if (flushTimer != null) {
+      flushTimer.cancel();
+      resumeFlush();
+    }
+  }
+
+  private void resumeFlush() {
+    flushTimer = null;
+    loop.executeAfterBatch(flushTask);
+  }
+
   private void flush() {
     long nowMillis = loop.getMonotonicMillis();
-    if (nowMillis < nextSendMillis) {
-      loop.schedule(nextSendMillis - nowMillis, () -> loop.executeAfterBatch(flushTask));
+    long sendMillis =
+        lastSendMillis
+            + Math.max(
+                loop.getBatchingMillis(), hasSyncEnded ? 0 : syncCycle.getMaxFrameIntervalMillis());
+    if (nowMillis < sendMillis) {
+      flushTimer = loop.schedule(sendMillis - nowMillis, this::resumeFlush);
       return;
     }
     isFlushScheduled = false;
-    nextSendMillis = nowMillis + loop.getBatchingMillis();
+    hasSyncEnded = false;
+    lastSendMillis = nowMillis;
     while (!openFrames.isEmpty()) {
       Map.Entry<Integer, ByteBuf> entry = openFrames.pollFirstEntry();
       sendFrame(entry.getKey(), entry.getValue());

@@ -3,6 +3,7 @@ package io.epochsync.consensus.raft;
 import io.epochsync.consensus.ConsensusConfig;
 import io.epochsync.consensus.RaftGroup;
 import io.epochsync.consensus.RaftHost;
+import io.epochsync.consensus.log.SyncCycle;
 import io.epochsync.consensus.log.WriteAheadLog;
 import io.epochsync.consensus.mitigation.CommitQuorumPatch;
 import io.epochsync.consensus.peer.PeerTransport;
@@ -53,10 +54,11 @@ public final class RaftHosts {
       int localNode,
       boolean hasCopiedFiles) {
     CommitQuorumPatch.install();
-    PeerTransport transport = new PeerTransport(main, network);
+    SyncCycle syncCycle = new SyncCycle();
+    PeerTransport transport = new PeerTransport(main, network, syncCycle);
     SnapshotThrottle throttle = new SnapshotThrottle(config.snapshotBytesPerSecond());
     ConsensusConfig shardConfig = config.divideAmongShards(main.getCount());
-    return WriteAheadLog.open(main, disk, config)
+    return WriteAheadLog.open(main, disk, config, syncCycle)
         .thenCompose(
             logs ->
                 main.queryAllShards(

@@ -97,6 +97,14 @@ public interface EventLoop {
     return 0;
   }
 
+  /**
+   * As {@link #getBatchingMillis}, but also for a node with few tasks, on a busy machine. It is for
+   * callers that know of concurrent work. Any thread may call it.
+   */
+  default long getConcurrentBatchingMillis() {
+    return getBatchingMillis();
+  }
+
   /** Returns the monotonic clock. Any thread may call this method. */
   long getMonotonicMillis();
 

@@ -158,7 +158,8 @@ final class WriteAheadLogTest {
   }
 
   private static CompletableFuture<WriteAheadLog> openLog(EventLoop loop, Disk disk) {
-    return WriteAheadLog.open(Shard.createMain(List.of(loop), List.of()), disk, CONFIG)
+    return WriteAheadLog.open(
+            Shard.createMain(List.of(loop), List.of()), disk, CONFIG, new SyncCycle())
         .thenApply(List::getFirst);
   }
 

@@ -3,6 +3,7 @@ package io.epochsync.consensus.peer;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochsync.consensus.log.SyncCycle;
 import io.epochsync.consensus.runtime.Shard;
 import io.epochsync.consensus.simulated.Scheduler;
 import io.epochsync.consensus.simulated.SimulatedMachine;
@@ -52,7 +53,7 @@ final class MessengerTest {
   private static Messenger startMessenger(SimulatedMachine machine, int node) {
     machine.startProcess();
     Shard main = Shard.createMain(machine.getLoop().getShardLoops(), List.of());
-    PeerTransport transport = new PeerTransport(main, machine.getNetwork());
+    PeerTransport transport = new PeerTransport(main, machine.getNetwork(), new SyncCycle());
     Messenger messenger = new Messenger(main, transport, node, new IgnoringListener());
     machine.getNetwork().start(1, node, transport);
     machine.getNetwork().setAddress(1 - node, "node-" + (1 - node));
