@@ -10,6 +10,7 @@ import io.epochsync.cluster.runtime.NodeRuntime;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -171,18 +172,15 @@ class MembershipTest {
     largeCluster.waitUntilSettled();
     // The controller is on nodes 0 to 2, and keeps its majority.
     int lostNode = 3;
-    int crashedNode = 4;
     largeCluster.getNode(lostNode).killProcess();
     largeCluster.awaitResult(
         largeCluster.getService().replaceNode(AdminCall.of("admin"), lostNode, spareNode));
-    largeCluster.waitForStatus(
-        status ->
-            status.partitions().stream()
-                    .filter(group -> hasReplica(group, crashedNode))
-                    .flatMap(group -> group.replicas().stream())
-                    .filter(replica -> replica.node() == spareNode && !replica.isCaughtUp())
-                    .count()
-                == TestCluster.CONTROL.maxMovesPerNode());
+    int crashedNode =
+        findNodeOfAllMoves(
+                largeCluster.waitForStatus(
+                    status -> findNodeOfAllMoves(status, spareNode).isPresent()),
+                spareNode)
+            .orElseThrow();
 
     largeCluster.getNode(crashedNode).killProcess();
 
@@ -193,6 +191,21 @@ class MembershipTest {
     largeCluster.getNode(crashedNode).startProcess(false);
     largeCluster.getNode(lostNode).startProcess(false);
     largeCluster.assertFullyReplicated();
+  }
+
+  /** Returns a running voter of all partitions that use up the moves to {@code spareNode}. */
+  private static OptionalInt findNodeOfAllMoves(ClusterStatus status, int spareNode) {
+    return IntStream.of(4, 2, 1, 0)
+        .filter(node -> node != status.controller().leader())
+        .filter(
+            node ->
+                status.partitions().stream()
+                        .filter(group -> hasReplica(group, node))
+                        .flatMap(group -> group.replicas().stream())
+                        .filter(replica -> replica.node() == spareNode && !replica.isCaughtUp())
+                        .count()
+                    == TestCluster.CONTROL.maxMovesPerNode())
+        .findFirst();
   }
 
   /** Returns the number of partitions that have a replica on exactly one of the two nodes. */
