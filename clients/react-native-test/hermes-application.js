@@ -1,18 +1,20 @@
 import './hermes-globals.js';
 import 'whatwg-fetch';
 import { AbortController } from 'abort-controller/dist/abort-controller.js';
-import { decode } from 'base-64';
+import { decode, encode } from 'base-64';
+import { encryptStore } from '../typescript/dist/store/encrypted-store.js';
+import { createPortableCipher } from '../typescript/dist/store/portable-cipher.js';
 import { createApplication, serveCalls } from '../typescript/test/support/platform-application.js';
 
-Object.assign(globalThis, { AbortController, atob: decode });
+Object.assign(globalThis, { AbortController, atob: decode, btoa: encode });
 
 const tablesByName = new Map();
 
 /** The Hermes command has no files. */
-function openMemoryStore(name) {
+function openMemoryStore(name, { encryptionKey } = {}) {
   const tables = tablesByName.get(name) ?? { metadata: new Map(), segments: new Map() };
   tablesByName.set(name, tables);
-  return {
+  const store = {
     readMetadata: async () => new Map(tables.metadata),
     readSegments: async (keys) => keys.map((key) => tables.segments.get(key)),
     commit: async (batch) => {
@@ -24,6 +26,7 @@ function openMemoryStore(name) {
     },
     close: async () => undefined,
   };
+  return encryptionKey ? encryptStore(store, createPortableCipher(encryptionKey)) : store;
 }
 
 globalThis.startApplication = (origin) =>

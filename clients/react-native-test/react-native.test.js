@@ -100,12 +100,15 @@ describe('expo-sqlite', () => {
   const documentDirectory = `${pathToFileURL(createTemporaryDirectory())}/`;
   const cacheDirectory = `${pathToFileURL(createTemporaryDirectory())}/`;
   Object.assign(NATIVE_MODULES.FileSystem, { documentDirectory, cacheDirectory });
-  const openStore = (path) =>
+  const openStore = (path, options) =>
     openExpoSqliteStore(basename(path), modules, {
+      ...options,
       noBackupDirectory: pathToFileURL(dirname(path)).href,
     });
   const directory = createTemporaryDirectory();
-  const application = createApplication((name) => openStore(join(directory, name)));
+  const application = createApplication((name, options) =>
+    openStore(join(directory, name), options),
+  );
 
   it('names the invalid argument', async () => {
     await assert.rejects(openExpoSqliteStore('../tablet.db', modules), /name must be a file name/);

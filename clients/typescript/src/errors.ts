@@ -81,7 +81,7 @@ export class StoreError extends Error {
   override readonly name = 'StoreError';
 
   constructor(
-    readonly reason: 'failed' | 'timeout' | 'closed' | 'newer_format',
+    readonly reason: 'failed' | 'timeout' | 'closed' | 'newer_format' | 'invalid_key',
     message: string,
     options?: ErrorOptions,
   ) {

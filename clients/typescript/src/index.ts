@@ -36,6 +36,7 @@ export type { Operation, Records } from './protocol/operations.js';
 export type { IndexValue } from './query/index-values.js';
 export type { QueryListener } from './query/query-runner.js';
 export type { IndexDefinition, Query, QueryRow } from './query/query.js';
+export type { StoreOptions } from './store/encrypted-store.js';
 export { openIndexedDbStore } from './store/indexeddb-store.js';
 export type { BootTime, Store, WriteBatch } from './store/store.js';
 export type { TeamStatus } from './sync/pull-state.js';

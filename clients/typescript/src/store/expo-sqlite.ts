@@ -1,5 +1,8 @@
 import { runAsPromise } from '../promises.js';
+import { encryptStore, validateStoreOptions } from './encrypted-store.js';
+import type { StoreOptions } from './encrypted-store.js';
 import { JournalMarker } from './journal-marker.js';
+import { createPortableCipher } from './portable-cipher.js';
 import type { SiblingFiles, SqliteDriver, SqliteErrorCode, SqlValue } from './sqlite-driver.js';
 import { createSqliteStore } from './sqlite-store.js';
 import type { Store } from './store.js';
@@ -25,7 +28,7 @@ export interface ExpoModules {
   };
 }
 
-export interface ExpoStoreOptions {
+export interface ExpoStoreOptions extends StoreOptions {
   /**
    * The `file:` URI of a directory that the application has excluded from iCloud and Android backups,
    * which no purge can erase. Expo can neither set nor read that exclusion.
@@ -65,18 +68,21 @@ export function openExpoSqliteStore(
         'modules must be {SQLite, FileSystem}: expo-sqlite and expo-file-system of Expo SDK 58 or later',
       );
     }
-    const directory = requireDirectory(modules, options);
-    return createSqliteStore(
+    const { noBackupDirectory, ...storeOptions } = { ...options };
+    const directory = requireDirectory(modules, noBackupDirectory);
+    const key = validateStoreOptions(storeOptions);
+    const store = createSqliteStore(
       name,
       openDriver(directory, name, modules),
       createSiblingFiles(directory, name, modules),
     );
+    return key ? encryptStore(store, createPortableCipher(key)) : store;
   });
 }
 
 function requireDirectory(
   { FileSystem: { Paths } }: ExpoModules,
-  { noBackupDirectory }: Partial<ExpoStoreOptions> = {},
+  noBackupDirectory: unknown,
 ): string {
   if (typeof noBackupDirectory !== 'string' || !noBackupDirectory.startsWith('file:///')) {
     throw new TypeError(

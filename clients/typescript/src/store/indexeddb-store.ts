@@ -3,6 +3,8 @@ import { MarkerWorker } from './browser-marker.js';
 import type { BrowserMarkers } from './browser-marker.js';
 import { awaitResource, hasWebLocks, tryAcquireLock } from './browser-resources.js';
 import type { ReleaseLock } from './browser-resources.js';
+import { createWebCipher, encryptStore, validateStoreOptions } from './encrypted-store.js';
+import type { StoreOptions } from './encrypted-store.js';
 import { SESSION_KEY, SessionMarkers } from './session-marker.js';
 import { TABLES } from './store.js';
 import type { Marker, Store, WriteBatch } from './store.js';
@@ -28,7 +30,8 @@ interface Connection {
  * Opens the IndexedDB database `name`, and creates it if it is missing. A Web Lock excludes other
  * tabs, so the page needs a secure context: HTTPS or localhost.
  */
-export async function openIndexedDbStore(name: string): Promise<Store> {
+export async function openIndexedDbStore(name: string, options: StoreOptions = {}): Promise<Store> {
+  const key = validateStoreOptions(options);
   if (!hasWebLocks()) {
     throw new Error(
       'openIndexedDbStore requires the Web Locks API: a browser page on HTTPS or localhost',
@@ -45,7 +48,7 @@ export async function openIndexedDbStore(name: string): Promise<Store> {
   getStorageManager()
     ?.persist?.()
     .catch(() => undefined);
-  return store;
+  return key ? encryptStore(store, createWebCipher(key)) : store;
 }
 
 function getStorageManager(): Partial<StorageManager> | undefined {

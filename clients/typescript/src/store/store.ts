@@ -1,6 +1,11 @@
 /** `metadata` is read whole when the client opens, and `segments` by key. */
 export const TABLES = ['metadata', 'segments'] as const;
 
+export const FORMAT_VERSION_KEY = 'formatVersion';
+
+/** Only an encrypted store has this metadata row, which it hides from a client that has its key. */
+export const KEY_CHECK_KEY = 'keyCheck';
+
 /** The timeout for opening a store, and by default for each of its calls. */
 export const STORE_TIMEOUT_MILLIS = 10_000;
 

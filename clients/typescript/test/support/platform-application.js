@@ -9,13 +9,21 @@ export function createApplication(openStore) {
   return {
     runFixture: (name, steps) => runFixture(steps, () => openStore(name)),
     countPages: async (binary) => (await decodePages(binary)).length,
-    openClient: async (name, token, options) => {
-      const store = await openStore(name);
+    /** With `keyByte`, the store has the key that repeats it. */
+    openClient: async (name, token, { keyByte, ...options }) => {
+      const store = await openStore(
+        name,
+        keyByte && { encryptionKey: new Uint8Array(32).fill(keyByte) },
+      );
       client = await SyncClient.open({ ...options, getToken: () => token, store });
       errors = [];
       client.addListener('error', (error) => errors.push(String(error)));
     },
     callClient: (method, ...parameters) => client[method](...parameters),
+    /** Returns why `openClient` fails. */
+    async getOpenFailure(...parameters) {
+      return this.openClient(...parameters).catch(({ reason }) => reason);
+    },
     readRecords: async (patient) => {
       const view = await client.getPatient(patient);
       return view && formatRecords(view.records);

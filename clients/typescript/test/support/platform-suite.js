@@ -25,7 +25,12 @@ export async function createScenario(context, cluster, call, options = {}) {
     call('openClient', id, token, { baseUrls: cluster.urls, pollIntervalMillis: 100, ...options });
   await openClient();
   context.after(() => call('callClient', 'close'));
-  return { id, restartClient: () => call('callClient', 'close').then(openClient) };
+  return {
+    id,
+    token,
+    openClient,
+    restartClient: () => call('callClient', 'close').then(openClient),
+  };
 }
 
 /** Pushes `count` visits of 400 random bytes each. Returns their expected records. */
@@ -70,6 +75,30 @@ export function definePlatformTests(getCluster, call) {
     assert.deepEqual(await call('callClient', 'listWrites'), []);
     const { records } = await getCluster().sendRequest('GET', `/v1/admin/patients/${id}`);
     assert.deepEqual(records.find(({ record }) => record === 'own').fields, { note: 'é"\n🙂' });
+  });
+
+  it('keeps the queue of an encrypted store after a wrong and a missing key', async (context) => {
+    const indexes = { notes: { recordPrefix: '', fields: ['note'] } };
+    const { id, token, openClient } = await createScenario(context, getCluster(), call, {
+      keyByte: 1,
+      indexes,
+    });
+    const visits = await pushVisits(getCluster(), id, 100);
+    await call('callClient', 'sync');
+    await call('callClient', 'write', createEdit(id, 'own', { note: 'é🙂' }));
+    await call('callClient', 'close');
+
+    for (const keyByte of [2, undefined]) {
+      const options = { baseUrls: getCluster().urls, keyByte };
+      assert.equal(await call('getOpenFailure', id, token, options), 'invalid_key');
+    }
+
+    await openClient();
+    assert.deepEqual(await call('readRecords', id), { chart, ...visits, own: { note: '"é🙂"' } });
+    assert.deepEqual(await call('callClient', 'query', { index: 'notes', equals: ['é🙂'] }), [
+      { patient: id, record: 'own', values: ['é🙂'] },
+    ]);
+    assert.equal((await call('callClient', 'listWrites')).length, 1);
   });
 
   it('follows a change, a purge and a revocation', async (context) => {

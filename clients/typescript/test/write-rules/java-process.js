@@ -4,20 +4,22 @@ import { createInterface } from 'node:readline';
 import { ROOT_DIRECTORY } from '../support/files.js';
 
 const START_SCRIPT = `. bin/find-java.sh && find_java_home javac && exec "$JAVA_HOME/bin/java" \
-  -Xmx1g -XX:TieredStopAtLevel=1 --enable-native-access=ALL-UNNAMED -cp 'cli/target/lib/*' \
+  -Xmx1g "$@" --enable-native-access=ALL-UNNAMED -cp 'cli/target/lib/*' \
   cli/src/test/java/io/epochsync/cli/JavaApplications.java`;
 
 /** The JVM that runs all applications of the Java client. It needs the jars of a cluster start. */
 export class JavaProcess {
-  #child = spawn('sh', ['-c', START_SCRIPT], {
-    cwd: ROOT_DIRECTORY,
-    stdio: ['pipe', 'pipe', 'inherit'],
-  });
-  #exit = once(this.#child, 'exit');
+  #child;
+  #exit;
   #resolversById = new Map();
   #nextId = 0;
 
-  constructor() {
+  constructor(jvmOptions = ['-XX:TieredStopAtLevel=1']) {
+    this.#child = spawn('sh', ['-c', START_SCRIPT, 'sh', ...jvmOptions], {
+      cwd: ROOT_DIRECTORY,
+      stdio: ['pipe', 'pipe', 'inherit'],
+    });
+    this.#exit = once(this.#child, 'exit');
     createInterface(this.#child.stdout).on('line', (line) => {
       const response = JSON.parse(line);
       this.#resolversById.get(response.id)(response);

@@ -229,7 +229,7 @@ export class Tablet {
     this.forms = [];
     const path = join(this.directory, 'store.db');
     await this.application.runCommand('open', { url: this.proxy.url, path, indexes: INDEXES });
-    await this.application.runCommand('watchIndex', { index: 'records' });
+    await this.application.runCommand('watchQuery', { index: 'records' });
   }
 
   async #setToken(tokenKind, token) {

@@ -1,5 +1,11 @@
 import { SyncClient } from '@epochsync/client';
-import { openSqliteStore } from '@epochsync/client/sqlite';
+
+/** The specifier is not a literal, so that a bundle for a browser omits the module. */
+const SQLITE_MODULE = '@epochsync/client/sqlite';
+
+async function openSqliteStore(path, options) {
+  return (await import(SQLITE_MODULE)).openSqliteStore(path, options);
+}
 
 /** An application of the TypeScript client. `JavaApplications.java` has the same commands. */
 export class TypeScriptApplication {
@@ -7,6 +13,10 @@ export class TypeScriptApplication {
   #token;
   #watchedRows = [];
   #versionsByForm = new Map();
+
+  constructor(openStore = openSqliteStore) {
+    this.openStore = openStore;
+  }
 
   runCommand(name, parameters = {}) {
     return this[name](parameters);
@@ -17,11 +27,16 @@ export class TypeScriptApplication {
     this.#token = token;
   }
 
-  async open({ url, path, conflictRules, indexes }) {
+  async open({ url, path, conflictRules, indexes, encryptionKey }) {
     this.#client = await SyncClient.open({
       baseUrls: [url],
       getToken: () => this.#token ?? Promise.reject(new Error('no user is signed in')),
-      store: await openSqliteStore(path),
+      store: await this.openStore(
+        path,
+        encryptionKey && {
+          encryptionKey: Uint8Array.from(encryptionKey.match(/../g), (hex) => parseInt(hex, 16)),
+        },
+      ),
       conflictRules,
       indexes,
       initialDelayMillis: 1,
@@ -80,9 +95,9 @@ export class TypeScriptApplication {
     return { rows, durationMillis: performance.now() - startMillis };
   }
 
-  /** Watches all of `index` until the client closes. */
-  async watchIndex({ index }) {
-    this.#client.watchQuery({ index }, (rows) => (this.#watchedRows = rows));
+  /** Watches `query` until the client closes. */
+  async watchQuery(query) {
+    this.#client.watchQuery(query, (rows) => (this.#watchedRows = rows));
   }
 
   async readWatchedRows() {

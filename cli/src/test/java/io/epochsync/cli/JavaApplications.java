@@ -25,6 +25,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -80,9 +81,8 @@ final class JavaApplications {
                   request.get("patients").valueStream().map(this::readSyncMillis).toList());
           case "readPatient" -> response.set("result", readPatient(request));
           case "query" -> response.set("result", runQuery(request));
-          case "watchIndex" ->
-              client.watchQuery(
-                  Query.of(request.get("index").asText()), (rows, _) -> watchedRows = rows);
+          case "watchQuery" ->
+              client.watchQuery(parseQuery(request), (rows, _) -> watchedRows = rows);
           case "readWatchedRows" -> response.putPOJO("result", watchedRows);
           case "write" -> response.put("result", client.write(createEdit(request)));
           case "listWrites" -> response.set("result", listWrites());
@@ -125,10 +125,16 @@ final class JavaApplications {
                 index.getValue().get("recordPrefix").asText(),
                 MAPPER.convertValue(index.getValue().get("fields"), String[].class));
       }
-      return SyncClient.open(config, SqliteStorage.open(Path.of(request.get("path").asText())));
+      Path file = Path.of(request.get("path").asText());
+      return SyncClient.open(
+          config,
+          request.has("encryptionKey")
+              ? SqliteStorage.openEncrypted(
+                  file, HexFormat.of().parseHex(request.get("encryptionKey").asText()))
+              : SqliteStorage.open(file));
     }
 
-    private JsonNode runQuery(JsonNode request) {
+    private static Query parseQuery(JsonNode request) {
       Query query = Query.of(request.get("index").asText());
       for (var member : request.properties()) {
         JsonNode value = member.getValue();
@@ -143,6 +149,11 @@ final class JavaApplications {
               default -> query;
             };
       }
+      return query;
+    }
+
+    private JsonNode runQuery(JsonNode request) {
+      Query query = parseQuery(request);
       long startNanos = System.nanoTime();
       List<QueryRow> rows = client.query(query);
       double durationMillis = (System.nanoTime() - startNanos) / 1e6;

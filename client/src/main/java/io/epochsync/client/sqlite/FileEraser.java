@@ -34,7 +34,7 @@ final class FileEraser {
   List<String> listWriteTables() {
     List<String> tables = new ArrayList<>(2);
     tables.add(WRITE_TABLE);
-    if (hasTable(OLD_WRITE_TABLE)) {
+    if (connection.hasTable(OLD_WRITE_TABLE)) {
       tables.add(OLD_WRITE_TABLE);
     }
     return tables;
@@ -42,7 +42,7 @@ final class FileEraser {
 
   /** Allocates all free pages to the table {@code filler}, and frees them, which zeroes them. */
   void zeroFreePages() {
-    if (connection.readPragma("freelist_count") == 0 && !hasTable("filler")) {
+    if (connection.readPragma("freelist_count") == 0 && !connection.hasTable("filler")) {
       return;
     }
     runSteps(this::allocateFreePages);
@@ -52,12 +52,12 @@ final class FileEraser {
   /** Moves all rows except packs to new pages, because a page can keep a copy of a deleted row. */
   void rewriteTables() {
     // The target of an unfinished rewrite can have had deletions since.
-    if (hasTable(OLD_WRITE_TABLE)) {
+    if (connection.hasTable(OLD_WRITE_TABLE)) {
       runSteps(this::moveWrites);
     }
     runSteps(
         maxBytes -> {
-          if (!hasTable(OLD_WRITE_TABLE)) {
+          if (!connection.hasTable(OLD_WRITE_TABLE)) {
             rewriteSmallTable("team");
             rewriteSmallTable("copy");
             connection.execute("ALTER TABLE " + WRITE_TABLE + " RENAME TO " + OLD_WRITE_TABLE);
@@ -158,11 +158,5 @@ final class FileEraser {
     connection.execute("DELETE FROM " + table);
     connection.execute("INSERT INTO " + table + " SELECT * FROM live_row");
     connection.execute("DROP TABLE live_row");
-  }
-
-  private boolean hasTable(String table) {
-    return !connection
-        .query("SELECT 1 FROM sqlite_master WHERE name = ?", row -> true, table)
-        .isEmpty();
   }
 }

@@ -47,6 +47,7 @@ final class PackTable {
   record Pack(long id, long[] copyIds) {}
 
   private final SqlConnection connection;
+  private final RowCipher cipher;
   private final int overflowPageBytes;
 
   /** What stays on the B-tree page of a row whose last overflow page is nearly full. */
@@ -55,15 +56,16 @@ final class PackTable {
   /** The {@code segments} of recently read packs of several copies, in order of access. */
   private final Map<Long, byte[]> cache = new LinkedHashMap<>(CACHED_PACK_COUNT, 0.75f, true);
 
-  PackTable(SqlConnection connection) {
+  PackTable(SqlConnection connection, RowCipher cipher) {
     this.connection = connection;
+    this.cipher = cipher;
     int pageBytes = connection.readPragma("page_size");
     overflowPageBytes = pageBytes - 4;
     localBytes = (pageBytes - 12) * 32 / 255 - 23;
   }
 
   boolean fitsOnePage(int segmentBytes) {
-    return segmentBytes + MAX_HEADER_BYTES <= overflowPageBytes;
+    return segmentBytes + cipher.getOverheadBytes() + MAX_HEADER_BYTES <= overflowPageBytes;
   }
 
   List<Pack> listPacks() {
@@ -89,12 +91,13 @@ final class PackTable {
     }
     ByteWriter encodedIds =
         new ByteWriter().writeList(copyIds, (id, writer) -> writer.writeVarint(id));
+    byte[] stored = cipher.encrypt("pack", packId, content.toByteArray());
     connection.update(
         "INSERT INTO pack VALUES (?, ?, zeroblob(?), ?)",
         packId,
         encodedIds.toByteArray(),
-        computePaddingBytes(encodedIds.size(), content.size()),
-        content.toByteArray());
+        computePaddingBytes(encodedIds.size(), stored.length),
+        stored);
     return new Pack(packId, copyIds.stream().mapToLong(id -> id).toArray());
   }
 
@@ -121,7 +124,8 @@ final class PackTable {
   private byte[] readContent(Pack pack) {
     byte[] content = cache.get(pack.id());
     if (content == null) {
-      content = connection.readBlob("pack", "segments", pack.id());
+      content =
+          cipher.decrypt("pack", pack.id(), connection.readBlob("pack", "segments", pack.id()));
       if (pack.copyIds().length > 1) {
         if (cache.size() == CACHED_PACK_COUNT) {
           cache.remove(cache.keySet().iterator().next());

@@ -46,8 +46,8 @@ final class SegmentStore {
   /** Numbers segments and packs, so the highest pack ID is above every stored sequence. */
   private long nextSequence = 1;
 
-  SegmentStore(SqlConnection connection) {
-    table = new PackTable(connection);
+  SegmentStore(SqlConnection connection, RowCipher cipher) {
+    table = new PackTable(connection, cipher);
     table.listPacks().forEach(this::addToIndex);
   }
 

@@ -54,6 +54,10 @@ final class SqlConnection implements AutoCloseable {
     return query("PRAGMA " + name, row -> row.getInt(1)).get(0);
   }
 
+  boolean hasTable(String table) {
+    return !query("SELECT 1 FROM sqlite_master WHERE name = ?", row -> true, table).isEmpty();
+  }
+
   void update(String sql, @Nullable Object... parameters) {
     try {
       driver.executeUpdate(sql, parameters);

@@ -3,6 +3,7 @@ package io.epochsync.client.sqlite;
 import io.epochsync.client.store.LocalWrite;
 import io.epochsync.client.store.Storage;
 import io.epochsync.client.store.StorageException;
+import io.epochsync.client.store.StoreKeyException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -36,6 +37,7 @@ public final class SqliteStorage implements Storage {
   private final SqlConnection connection;
 
   private final Path file;
+  private final RowCipher cipher;
   private final FileEraser eraser;
 
   /** Below {@link Schema#VERSION} until a migration succeeds, which each transaction attempts. */
@@ -49,7 +51,8 @@ public final class SqliteStorage implements Storage {
   /** Whether the files may have text of an uncommitted transaction, also of an earlier process. */
   private boolean hasUncommittedText = true;
 
-  private SqliteStorage(Path file, SqliteDriver.Factory driverFactory) {
+  private SqliteStorage(Path file, SqliteDriver.Factory driverFactory, RowCipher cipher) {
+    this.cipher = cipher;
     connection = new SqlConnection(file, driverFactory);
     this.file = file;
     eraser = new FileEraser(connection, this::runTransaction);
@@ -70,7 +73,28 @@ public final class SqliteStorage implements Storage {
 
   /** As {@link #open(Path)}, but through a driver from {@code driverFactory} instead of JDBC. */
   public static SqliteStorage open(Path file, SqliteDriver.Factory driverFactory) {
-    SqliteStorage storage = new SqliteStorage(file, driverFactory);
+    return open(file, driverFactory, RowCipher.NONE);
+  }
+
+  /**
+   * As {@link #open(Path)}, but encrypts the records and writes of a new store with the 32 random
+   * bytes of {@code encryptionKey}.
+   *
+   * @throws StoreKeyException if the store exists with another key or without one
+   */
+  public static SqliteStorage openEncrypted(Path file, byte[] encryptionKey) {
+    return openEncrypted(file, encryptionKey, path -> new JdbcDriver(path, DEFAULT_LOCK_TIMEOUT));
+  }
+
+  /** As {@link #openEncrypted(Path, byte[])}, but through a driver from {@code driverFactory}. */
+  public static SqliteStorage openEncrypted(
+      Path file, byte[] encryptionKey, SqliteDriver.Factory driverFactory) {
+    return open(file, driverFactory, new RowCipher.AesGcm(encryptionKey));
+  }
+
+  private static SqliteStorage open(
+      Path file, SqliteDriver.Factory driverFactory, RowCipher cipher) {
+    SqliteStorage storage = new SqliteStorage(file, driverFactory, cipher);
     try {
       storage.initialize();
     } catch (StorageException e) {
@@ -90,6 +114,9 @@ public final class SqliteStorage implements Storage {
     connection.execute("PRAGMA secure_delete = ON");
     // The first transaction takes the exclusive lock, even if it writes nothing.
     runTransaction(() -> schemaVersion = Schema.readVersion(connection));
+    if (schemaVersion != 0) {
+      KeyCheck.verifyKey(connection, cipher);
+    }
     for (Marker marker : Marker.values()) {
       if (!hasMarker(marker)) {
         trySetMarker(marker, false);
@@ -107,7 +134,13 @@ public final class SqliteStorage implements Storage {
 
   private void migrateSchema() {
     if (schemaVersion < Schema.VERSION) {
-      runTransaction(() -> Schema.migrate(connection, schemaVersion));
+      runTransaction(
+          () -> {
+            Schema.migrate(connection, schemaVersion);
+            if (schemaVersion == 0) {
+              KeyCheck.createTable(connection, cipher);
+            }
+          });
       schemaVersion = Schema.VERSION;
     }
   }
@@ -142,7 +175,8 @@ public final class SqliteStorage implements Storage {
     for (String table : eraser.listWriteTables()) {
       for (long sequence :
           connection.query("SELECT sequence FROM " + table, row -> row.getLong(1))) {
-        writes.add(LocalWrite.decode(connection.readBlob(table, "data", sequence)));
+        byte[] stored = connection.readBlob(table, "data", sequence);
+        writes.add(LocalWrite.decode(cipher.decrypt(FileEraser.WRITE_TABLE, sequence, stored)));
       }
     }
     writes.sort(Comparator.comparingLong(LocalWrite::sequence));
@@ -257,7 +291,10 @@ public final class SqliteStorage implements Storage {
   @Override
   public void putWrite(LocalWrite write) {
     deleteWrite(write.sequence());
-    connection.update("INSERT INTO local_write VALUES (?, ?)", write.sequence(), write.encode());
+    connection.update(
+        "INSERT INTO local_write VALUES (?, ?)",
+        write.sequence(),
+        cipher.encrypt(FileEraser.WRITE_TABLE, write.sequence(), write.encode()));
   }
 
   @Override
@@ -372,7 +409,7 @@ public final class SqliteStorage implements Storage {
 
   private SegmentStore getSegments() {
     if (segments == null) {
-      segments = new SegmentStore(connection);
+      segments = new SegmentStore(connection, cipher);
     }
     return segments;
   }

@@ -21,6 +21,10 @@ public final class TestDatabases {
     return SqliteStorage.open(file, driverFactory);
   }
 
+  public static SqliteStorage openEncryptedStorage(Path file, byte[] encryptionKey) {
+    return SqliteStorage.openEncrypted(file, encryptionKey, driverFactory);
+  }
+
   public static void executeSql(Path file, String sql) {
     try (SqlConnection connection = openConnection(file)) {
       connection.execute(sql);

@@ -1,0 +1,105 @@
+package io.epochsync.client.sqlite;
+
+import io.epochsync.client.store.StorageException;
+import java.nio.charset.StandardCharsets;
+import java.security.GeneralSecurityException;
+import java.security.SecureRandom;
+import java.util.Arrays;
+import javax.crypto.Cipher;
+import javax.crypto.spec.GCMParameterSpec;
+import javax.crypto.spec.SecretKeySpec;
+
+/** Converts the blobs that have record data to their stored form, and back. */
+interface RowCipher {
+  /** The cipher of a store without a key. */
+  RowCipher NONE =
+      new RowCipher() {
+        @Override
+        public int getOverheadBytes() {
+          return 0;
+        }
+
+        @Override
+        public byte[] encrypt(String table, long rowId, byte[] plaintext) {
+          return plaintext;
+        }
+
+        @Override
+        public byte[] decrypt(String table, long rowId, byte[] stored) {
+          return stored;
+        }
+      };
+
+  /** Returns by how much the stored form is longer. */
+  int getOverheadBytes();
+
+  byte[] encrypt(String table, long rowId, byte[] plaintext);
+
+  /**
+   * Throws {@link StorageException} unless {@code stored} was encrypted with this key for that row.
+   */
+  byte[] decrypt(String table, long rowId, byte[] stored);
+
+  /**
+   * AES-256-GCM. A stored blob is a random nonce, the ciphertext and the tag. Its table and row ID
+   * are the associated data. Not thread-safe.
+   */
+  final class AesGcm implements RowCipher {
+    private static final int KEY_BYTES = 32;
+    private static final int NONCE_BYTES = 12;
+    private static final int TAG_BYTES = 16;
+
+    private final SecureRandom random = new SecureRandom();
+    private final SecretKeySpec key;
+    private final Cipher cipher;
+
+    AesGcm(byte[] encryptionKey) {
+      if (encryptionKey.length != KEY_BYTES) {
+        throw new IllegalArgumentException(
+            "encryptionKey has " + encryptionKey.length + " bytes, expected " + KEY_BYTES);
+      }
+      key = new SecretKeySpec(encryptionKey, "AES");
+      try {
+        cipher = Cipher.getInstance("AES/GCM/NoPadding");
+      } catch (GeneralSecurityException e) {
+        throw new StorageException("the platform lacks AES-GCM", e);
+      }
+    }
+
+    @Override
+    public int getOverheadBytes() {
+      return NONCE_BYTES + TAG_BYTES;
+    }
+
+    @Override
+    public byte[] encrypt(String table, long rowId, byte[] plaintext) {
+      byte[] nonce = new byte[NONCE_BYTES];
+      random.nextBytes(nonce);
+      byte[] stored = Arrays.copyOf(nonce, plaintext.length + getOverheadBytes());
+      try {
+        initialize(Cipher.ENCRYPT_MODE, table, rowId, stored);
+        cipher.doFinal(plaintext, 0, plaintext.length, stored, NONCE_BYTES);
+        return stored;
+      } catch (GeneralSecurityException e) {
+        throw new StorageException("cannot encrypt row " + rowId + " of table " + table, e);
+      }
+    }
+
+    @Override
+    public byte[] decrypt(String table, long rowId, byte[] stored) {
+      try {
+        initialize(Cipher.DECRYPT_MODE, table, rowId, stored);
+        return cipher.doFinal(stored, NONCE_BYTES, stored.length - NONCE_BYTES);
+      } catch (GeneralSecurityException | IllegalArgumentException e) {
+        throw new StorageException(
+            "the encrypted row " + rowId + " of table " + table + " is corrupt", e);
+      }
+    }
+
+    private void initialize(int mode, String table, long rowId, byte[] stored)
+        throws GeneralSecurityException {
+      cipher.init(mode, key, new GCMParameterSpec(8 * TAG_BYTES, stored, 0, NONCE_BYTES));
+      cipher.updateAAD((table + "/" + rowId).getBytes(StandardCharsets.UTF_8));
+    }
+  }
+}
