@@ -102,7 +102,7 @@ export class ThrottledLink {
     }
     const text = bytes
       .toString('latin1')
-      .replace(/http:[^"]+/g, (url) => this.urls[this.#nodeUrls.indexOf(url)]);
+      .replace(/(?<=")http:[^"]+/g, (url) => this.urls[this.#nodeUrls.indexOf(url)]);
     return Buffer.from(text, 'latin1');
   }
 }

@@ -138,9 +138,9 @@ export function encryptStore(store: Store, cipher: Cipher): Store {
 }
 
 /** Replaces each value of `rows` that is present. The conversions of one time slice run concurrently. */
-async function convertRows<Value extends string | Uint8Array | null | undefined>(
-  rows: Map<string, Value>,
-  convert: (key: string, value: NonNullable<Value>) => Value | Promise<Value>,
+async function convertRows<Value extends string | Uint8Array>(
+  rows: Map<string, Value | null | undefined>,
+  convert: (key: string, value: Value) => Value | Promise<Value>,
 ): Promise<void> {
   const conversions: Promise<unknown>[] = [];
   let byteCount = 0;

@@ -49,6 +49,12 @@ interface RowCipher {
     private static final int NONCE_BYTES = 12;
     private static final int TAG_BYTES = 16;
 
+    /**
+     * HotSpot uses the CPU's AES instructions only after many calls, so short ones get there
+     * sooner.
+     */
+    private static final int STEP_BYTES = 1024;
+
     private final SecureRandom random = new SecureRandom();
     private final SecretKeySpec key;
     private final Cipher cipher;
@@ -78,7 +84,12 @@ interface RowCipher {
       byte[] stored = Arrays.copyOf(nonce, plaintext.length + getOverheadBytes());
       try {
         initialize(Cipher.ENCRYPT_MODE, table, rowId, stored);
-        cipher.doFinal(plaintext, 0, plaintext.length, stored, NONCE_BYTES);
+        int position = NONCE_BYTES;
+        for (int start = 0; start < plaintext.length; start += STEP_BYTES) {
+          int length = Math.min(STEP_BYTES, plaintext.length - start);
+          position += cipher.update(plaintext, start, length, stored, position);
+        }
+        cipher.doFinal(stored, position);
         return stored;
       } catch (GeneralSecurityException e) {
         throw new StorageException("cannot encrypt row " + rowId + " of table " + table, e);
