@@ -12,6 +12,7 @@ import io.epochsync.core.model.Author;
 import io.epochsync.core.model.RecordCodec;
 import io.epochsync.core.patient.ContentChunk;
 import io.epochsync.core.patient.HeldTotals;
+import io.epochsync.core.patient.PackedKey;
 import io.epochsync.core.patient.PatientCopy;
 import io.epochsync.core.team.DeviceSync;
 import io.epochsync.protocol.Mutation;
@@ -68,7 +69,11 @@ public sealed interface Command {
       implements Command {
     public EncodedPush encode() {
       DecidedWrites writes =
-          DecidedWrites.encode(push.mutations, decisions, new PatientCopy[decisions.size()]);
+          DecidedWrites.encode(
+              push.mutations,
+              new PackedKey[decisions.size()],
+              decisions,
+              new PatientCopy[decisions.size()]);
       return new EncodedPush(
           push.team, push.author, push.authority, writes, appliedIndex, timeMillis);
     }

@@ -3,6 +3,7 @@ package io.epochsync.core.command;
 import io.epochsync.core.model.Hashes;
 import io.epochsync.core.model.RecordCodec;
 import io.epochsync.core.patient.EncodedChange;
+import io.epochsync.core.patient.PackedKey;
 import io.epochsync.core.patient.PatientCopy;
 import io.epochsync.core.team.Team;
 import io.epochsync.protocol.ByteReader;
@@ -17,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The mutations of a push with their leader's decisions, which stay encoded in their log entry. It
- * has only what applying them reads, so no replica can act on more than the log has. Immutable.
+ * has only what applying them reads, so no replica can act on more than the log has. Not
+ * thread-safe.
  *
  * <p>Each write is a form, the content ID and the entry count for which its decision holds, and a
  * length. The patient follows, and then an {@link EncodedChange}, nothing for a skipped write, or
@@ -40,6 +42,10 @@ public final class DecidedWrites implements RecordCodec.SelfEncoding {
   private final byte[] bytes;
   private final int start;
   private final int length;
+  private @Nullable Summary summary;
+
+  /** What the prefetch, the application and the fingerprint of an entry read, in one pass. */
+  private record Summary(long[] patientHashes, long[] contentIds, boolean hasHold) {}
 
   /** The order of the constants is part of the storage format. */
   public enum Form {
@@ -60,9 +66,15 @@ public final class DecidedWrites implements RecordCodec.SelfEncoding {
     this.length = length;
   }
 
-  /** {@code copies} has the copy for which each decision was made, or null. */
+  /**
+   * {@code copies} has the copy for which each decision was made, or null. {@code keys} has the
+   * packed key of each mutation that can be an {@link EncodedChange}.
+   */
   public static DecidedWrites encode(
-      List<Mutation> mutations, List<Decision> decisions, @Nullable PatientCopy[] copies) {
+      List<Mutation> mutations,
+      @Nullable PackedKey[] keys,
+      List<Decision> decisions,
+      @Nullable PatientCopy[] copies) {
     ByteWriter writer = ENCODING.acquireWriter(TYPICAL_WRITE_BYTES * copies.length);
     ByteWriter body = BODY_ENCODING.acquireWriter(16 * TYPICAL_WRITE_BYTES);
     for (int index = 0; index < copies.length; index++) {
@@ -70,7 +82,8 @@ public final class DecidedWrites implements RecordCodec.SelfEncoding {
       Decision decision = decisions.get(index);
       body.clear();
       writer
-          .writeEnum(writeBody(mutations.get(index), decision, copy != null, body))
+          .writeEnum(
+              writeBody(mutations.get(index), decision, copy == null ? null : keys[index], body))
           .writeVarint(copy == null ? UNKNOWN_CONTENT_ID : copy.getContentId())
           .writeSignedVarint(decision.entryCount())
           .writeVarint(body.size())
@@ -94,18 +107,38 @@ public final class DecidedWrites implements RecordCodec.SelfEncoding {
     return count;
   }
 
+  /** Returns the hash of each write's patient ID. The caller must not modify the result. */
+  public long[] hashPatients(Hashes hashes) {
+    return summarize(hashes).patientHashes;
+  }
+
+  /** Returns whether a write has the form {@code HOLD}. */
+  public boolean hasHold(Hashes hashes) {
+    return summarize(hashes).hasHold;
+  }
+
+  private Summary summarize(Hashes hashes) {
+    if (summary == null) {
+      long[] patientHashes = new long[count];
+      long[] contentIds = new long[count];
+      boolean hasHold = false;
+      Cursor cursor = new Cursor();
+      for (int index = 0; cursor.next(); index++) {
+        ByteReader body = cursor.openBody();
+        int patientLength = body.readCount();
+        patientHashes[index] = hashes.hashRange(bytes, body.getPosition(), patientLength);
+        contentIds[index] = cursor.contentId;
+        hasHold |= cursor.form == Form.HOLD;
+      }
+      summary = new Summary(patientHashes, contentIds, hasHold);
+    }
+    return summary;
+  }
+
   /** Returns the copy of each write's patient in {@code team}. It can miss. */
   public @Nullable PatientCopy[] findCopies(Team team, Hashes hashes) {
-    long[] patientHashes = new long[count];
-    long[] contentIds = new long[count];
-    Cursor cursor = new Cursor();
-    for (int index = 0; cursor.next(); index++) {
-      ByteReader body = cursor.openBody();
-      int patientLength = body.readCount();
-      patientHashes[index] = hashes.hashRange(bytes, body.getPosition(), patientLength);
-      contentIds[index] = cursor.contentId;
-    }
-    @Nullable PatientCopy[] copies = team.findLoadedCopies(patientHashes, contentIds);
+    @Nullable PatientCopy[] copies =
+        team.findLoadedCopies(hashPatients(hashes), summarize(hashes).contentIds);
     Cursor fallback = new Cursor();
     for (int index = 0, visitedCount = 0; index < count; index++) {
       if (copies[index] == null) {
@@ -119,14 +152,14 @@ public final class DecidedWrites implements RecordCodec.SelfEncoding {
   }
 
   private static Form writeBody(
-      Mutation mutation, Decision decision, boolean mayBeChange, ByteWriter body) {
+      Mutation mutation, Decision decision, @Nullable PackedKey key, ByteWriter body) {
     body.writeString(mutation.patient());
     if (decision instanceof Decision.Skip) {
       return Form.SKIP;
     }
-    if (mayBeChange
+    if (key != null
         && decision instanceof Decision.Apply apply
-        && EncodedChange.tryWrite(mutation, apply.conflicts(), body)) {
+        && EncodedChange.tryWrite(key, mutation.operations(), apply.conflicts(), body)) {
       return Form.CHANGE;
     }
     mutation.operations().write(body.writeString(mutation.key()));

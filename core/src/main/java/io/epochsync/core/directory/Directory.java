@@ -15,7 +15,6 @@ import io.epochsync.core.model.FeatureLevel;
 import io.epochsync.core.model.Lists;
 import io.epochsync.core.model.RecordCodec;
 import io.epochsync.core.model.TeamRef;
-import io.epochsync.core.patient.AssignmentInterner;
 import io.epochsync.core.store.CachedStore;
 import io.epochsync.core.store.ChangeTracker;
 import io.epochsync.core.store.PagedMap;
@@ -54,7 +53,7 @@ public final class Directory {
   private final RevokedDevices revokedDevices;
   private final SuspendedUsers suspendedUsers;
   private final Map<Target, PendingFence> pendingFences = new LinkedHashMap<>();
-  private final AssignmentInterner assignments = new AssignmentInterner();
+
   private final PurgeLedger purges;
   private final CallLedger calls;
   private final AuditLog auditLog;
@@ -302,7 +301,6 @@ public final class Directory {
     entry.patient = patient.entry;
     entry.legalHold = patient.legalHold;
     entry.lastTeams = patient.lastTeams.isEmpty() ? null : patient.lastTeams;
-    internAssignment(entry);
     entry.markDirty();
   }
 
@@ -456,8 +454,7 @@ public final class Directory {
 
   private void finishHead(DirectoryEntry entry, AccessOutcome outcome, long timeMillis) {
     AccessRequest request = entry.queue.getFirst();
-    // The retained result then shares the teams too.
-    internAssignment(entry);
+
     AccessResult result;
     if (request.operation() instanceof AccessOperation.PurgePatient purge
         && purge.purge().equals(outcome.purge())) {
@@ -559,13 +556,6 @@ public final class Directory {
             && featureLevel.getAsInt() >= FeatureLevel.ATOMIC_CALLS);
   }
 
-  private void internAssignment(DirectoryEntry entry) {
-    if (entry.patient != null) {
-      entry.patient =
-          entry.patient.withAssignment(assignments.internAssignment(entry.patient.assignment()));
-    }
-  }
-
   private PendingFence addPendingFence(DirectoryEntry entry, Progress progress) {
     PendingFence fence =
         new PendingFence(entry.target, entry.queue.getFirst().id(), progress.fencePartitions());
@@ -597,19 +587,17 @@ public final class Directory {
 
   private PagedMap<DirectoryEntry.Row, DirectoryEntry> createEntries(
       CachedStore store, Target.Kind kind) {
-    return new PagedMap<>(
+    return PagedMap.createFlat(
         store,
         DirectoryEntry.getTable(kind),
-        "",
         DirectoryEntry.ROW_CODEC,
         this::createEntry,
-        _ -> {});
+        row -> row.target().id());
   }
 
   private DirectoryEntry createEntry(DirectoryEntry.Row row) {
     DirectoryEntry entry = new DirectoryEntry(row);
     calls.dropExpiredOperations(entry);
-    internAssignment(entry);
     return entry;
   }
 

@@ -29,10 +29,6 @@ public record PatientEntry(
     return new PatientEntry(assignment, formerTeams, sourceVersion, id);
   }
 
-  PatientEntry withAssignment(Assignment replacement) {
-    return new PatientEntry(replacement, List.copyOf(formerTeams), sourceVersion, purge);
-  }
-
   public boolean isPurged() {
     return purge != null;
   }

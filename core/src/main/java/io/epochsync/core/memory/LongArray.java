@@ -56,6 +56,21 @@ public final class LongArray {
     }
   }
 
+  /** Reverts {@link #moveInto}. */
+  public void moveToHeap() {
+    if (memory != null) {
+      long[] values = new long[length];
+      memory.readChunks(chunks, 0, MemorySegment.ofArray(values));
+      free();
+      heapValues = values;
+    }
+  }
+
+  /** Loads what locates the values into the CPU cache. The caller must consume the result. */
+  public int prefetchLocation() {
+    return chunks.length;
+  }
+
   /** Frees the memory, after which every access throws an exception. */
   public void free() {
     if (memory != null) {

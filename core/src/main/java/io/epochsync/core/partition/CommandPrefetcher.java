@@ -215,6 +215,9 @@ record CommandPrefetcher(
             && partition.store.attempt(
                     prefetch, () -> push.writes().findCopies(team, partition.config.hashes()))
                 == null;
+    if (!hasMissed && !push.writes().hasHold(partition.config.hashes())) {
+      return;
+    }
     for (DecidedWrites.Cursor write = push.writes().new Cursor(); write.next(); ) {
       if (write.getForm() == DecidedWrites.Form.HOLD) {
         prefetchHold(push.team(), write.decodePatient());

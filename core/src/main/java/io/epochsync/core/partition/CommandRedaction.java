@@ -5,9 +5,8 @@ import io.epochsync.core.access.AccessRequest;
 import io.epochsync.core.access.Target;
 import io.epochsync.core.command.Authority;
 import io.epochsync.core.command.Command;
-import io.epochsync.core.model.Hashes;
 import io.epochsync.core.patient.HeldWrite;
-import io.epochsync.core.patient.IdempotencyKeys;
+import io.epochsync.core.patient.PackedKey;
 import io.epochsync.core.patient.PatientCopy;
 import io.epochsync.protocol.Mutation;
 import io.epochsync.protocol.Operation;
@@ -64,12 +63,12 @@ public final class CommandRedaction {
   }
 
   /** {@code copies} has the team's copy of each mutation's patient, or null. */
-  static Command.Push redactPush(Command.Push push, @Nullable PatientCopy[] copies, Hashes hashes) {
+  static Command.Push redactPush(Command.Push push, @Nullable PatientCopy[] copies) {
     List<Mutation> redacted = null;
 
     for (int index = 0; index < push.mutations().size(); index++) {
       Mutation mutation = push.mutations().get(index);
-      Operations replacement = findReplacement(copies[index], mutation, push.authority(), hashes);
+      Operations replacement = findReplacement(copies[index], mutation, push.authority());
       if (replacement != null) {
         redacted = redacted == null ? new ArrayList<>(push.mutations()) : redacted;
         redacted.set(index, mutation.withOperations(replacement));
@@ -85,19 +84,14 @@ public final class CommandRedaction {
    * records.
    */
   private static @Nullable Operations findReplacement(
-      @Nullable PatientCopy copy, Mutation mutation, Authority authority, Hashes hashes) {
+      @Nullable PatientCopy copy, Mutation mutation, Authority authority) {
     if (copy == null || copy.getRole() != PatientCopy.Role.HOME) {
       return null;
     }
     // The home will refuse this import, whatever its operations are.
     if (authority instanceof Authority.AsImporter
         && copy.getView().getIndex().hasRecords()
-        && copy.getView()
-                .findOutcome(
-                    mutation.key(),
-                    hashes.hashText(mutation.key()),
-                    IdempotencyKeys.getTimestamp(mutation.key()))
-            == null) {
+        && copy.getView().findOutcome(PackedKey.of(mutation.key())) == null) {
       return Operations.of(Operation.delete(mutation.key()));
     }
     Operations operations = mutation.operations();

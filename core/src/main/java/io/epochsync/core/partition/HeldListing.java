@@ -109,6 +109,13 @@ public final class HeldListing {
    * Looks up the rows that {@code patient} has, and those that it needs under {@code assignment}.
    */
   void prefetchPatient(String patient, Assignment assignment, Prefetch prefetch) {
+    // Once a load is awaited, the pages must be pinned even if all are in memory.
+    if (!rows.hasUnloadedPages()
+        && !teamRows.hasUnloadedPages()
+        && !assignment.home().isUnassigned()
+        && prefetch.getRequestedBytes() == 0) {
+      return;
+    }
     prefetchRows(patient, prefetch);
     prefetchTeamRows(
         patient,

@@ -11,6 +11,7 @@ import io.epochsync.core.patient.EncodedChange;
 import io.epochsync.core.patient.HeldWrite;
 import io.epochsync.core.patient.IdempotencyKeys;
 import io.epochsync.core.patient.JournalEntry;
+import io.epochsync.core.patient.PackedKey;
 import io.epochsync.core.patient.PatientCopy;
 import io.epochsync.core.team.Team;
 import io.epochsync.protocol.Mutation;
@@ -43,7 +44,11 @@ public record HomeWriter(
 
   /** Returns the entry of a change that takes {@code version}. */
   JournalEntry createChange(
-      long version, JournalEntry.Kind kind, String key, Operations operations, byte[] conflicts) {
+      long version,
+      JournalEntry.Kind kind,
+      PackedKey key,
+      Operations operations,
+      byte[] conflicts) {
     return new JournalEntry(
         kind,
         key,
@@ -62,13 +67,18 @@ public record HomeWriter(
    * Returns what {@code decision} appends to {@code copy} at {@code version}, or null if nothing.
    */
   @Nullable JournalEntry createEntry(
-      PatientCopy copy, long version, long lastHeldAtMillis, Mutation mutation, Decision decision) {
+      PatientCopy copy,
+      long version,
+      long lastHeldAtMillis,
+      PackedKey key,
+      Mutation mutation,
+      Decision decision) {
     return switch (decision) {
       case Decision.Apply apply ->
           createChange(
               version + 1,
               JournalEntry.Kind.APPLIED,
-              mutation.key(),
+              key,
               mutation.operations(),
               apply.conflicts());
       case Decision.HoldWithBasis hold ->
@@ -84,7 +94,12 @@ public record HomeWriter(
       PatientCopy copy, Mutation mutation, Decision decision, long commitMillis) {
     JournalEntry entry =
         createEntry(
-            copy, copy.getVersion(), copy.getHeldTotals().lastHeldAtMillis(), mutation, decision);
+            copy,
+            copy.getVersion(),
+            copy.getHeldTotals().lastHeldAtMillis(),
+            PackedKey.of(mutation.key()),
+            mutation,
+            decision);
     MutationResult result;
     if (decision instanceof Decision.RepeatConflicts repeat) {
       Operations operations =
@@ -171,7 +186,7 @@ public record HomeWriter(
         mutation.baseVersion() == Mutation.NO_BASE_VERSION ? version : mutation.baseVersion();
     return new JournalEntry(
         JournalEntry.Kind.HELD,
-        mutation.key(),
+        PackedKey.of(mutation.key()),
         version,
         authorHash,
         JournalEntry.NO_CONFLICTS,

@@ -35,7 +35,7 @@ final class LegacyWriteRules {
     if (check.refusal() == Reason.PURGED) {
       return WriteRules.refuseMutation(view, Reason.PURGED, null);
     }
-    KeyOutcome previous = view.findOutcome(mutation.key(), hashed.keyHash(), hashed.keyMillis());
+    KeyOutcome previous = view.findOutcome(hashed);
     if (previous != null) {
       return WriteRules.describeRepeat(
           view,

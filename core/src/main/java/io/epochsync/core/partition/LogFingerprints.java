@@ -1,7 +1,6 @@
 package io.epochsync.core.partition;
 
 import io.epochsync.core.command.Command;
-import io.epochsync.core.command.DecidedWrites;
 import io.epochsync.core.command.LogEntry;
 import io.epochsync.core.model.FeatureLevel;
 import io.epochsync.core.model.Hashes;
@@ -168,8 +167,8 @@ final class LogFingerprints extends Persistent {
     switch (command) {
       case Command.EncodedPush push -> {
         addNumber(hashes.hashAuthor(push.author()));
-        for (DecidedWrites.Cursor write = push.writes().new Cursor(); write.next(); ) {
-          addNumber(hashes.hashText(write.decodePatient()));
+        for (long patientHash : push.writes().hashPatients(hashes)) {
+          addNumber(patientHash);
         }
       }
       case Command.Push push ->

@@ -9,6 +9,7 @@ import io.epochsync.core.model.FeatureLevel;
 import io.epochsync.core.patient.HashedEntry;
 import io.epochsync.core.patient.IdempotencyKeys;
 import io.epochsync.core.patient.JournalEntry;
+import io.epochsync.core.patient.PackedKey;
 import io.epochsync.core.patient.PatientCopy;
 import io.epochsync.core.patient.WriteView;
 import io.epochsync.core.store.Prefetch;
@@ -67,9 +68,7 @@ final class PushDecider {
     Command.Push push =
         copies == null
             ? null
-            : partition.store.attempt(
-                prefetch,
-                () -> CommandRedaction.redactPush(request, copies, partition.config.hashes()));
+            : partition.store.attempt(prefetch, () -> CommandRedaction.redactPush(request, copies));
     if (copies == null || push == null) {
       return null;
     }
@@ -83,7 +82,7 @@ final class PushDecider {
         push.team(),
         push.author(),
         push.authority(),
-        DecidedWrites.encode(push.mutations(), Arrays.asList(batch.decisions), copies),
+        DecidedWrites.encode(push.mutations(), batch.keys, Arrays.asList(batch.decisions), copies),
         partition.getAppliedIndex(),
         timeMillis);
   }
@@ -127,7 +126,8 @@ final class PushDecider {
   }
 
   private HashedEntry hashMutation(Mutation mutation) {
-    return new HashedEntry(mutation.key(), mutation.operations(), partition.config.hashes());
+    return new HashedEntry(
+        PackedKey.of(mutation.key()), mutation.operations(), partition.config.hashes());
   }
 
   /**
@@ -143,6 +143,10 @@ final class PushDecider {
   /** The decisions for one push. */
   private final class Batch {
     final Decision[] decisions;
+
+    /** The key of each mutation that has a decision. */
+    final @Nullable PackedKey[] keys;
+
     private final Authority authority;
     private final @Nullable HomeWriter writer;
     private final List<Candidate> candidates;
@@ -159,6 +163,7 @@ final class PushDecider {
       authority = push.authority();
       decisions = new Decision[push.mutations().size()];
       Arrays.fill(decisions, SKIP);
+      keys = new PackedKey[decisions.length];
       candidates = new ArrayList<>(decisions.length);
       Team team = WriteAccess.findPermittedTeam(partition, push);
       writer =
@@ -172,6 +177,7 @@ final class PushDecider {
         if (copy != null && WriteAccess.maySequence(authority, copy, mutation)) {
           boolean isChained = !candidates.isEmpty() && candidates.getLast().copy.equals(copy);
           candidates.add(new Candidate(index, mutation, copy, hashMutation(mutation), isChained));
+          keys[index] = candidates.getLast().hashed.key();
         }
       }
       for (Candidate candidate : candidates) {
@@ -265,6 +271,7 @@ final class PushDecider {
                     copy,
                     view.getVersion(),
                     view.getLastHeldAtMillis(),
+                    candidate.hashed.key(),
                     candidate.mutation,
                     decision);
         if (entry != null) {

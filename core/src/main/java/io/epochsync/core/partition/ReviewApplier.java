@@ -11,6 +11,7 @@ import io.epochsync.core.model.Hashes;
 import io.epochsync.core.model.TeamRef;
 import io.epochsync.core.patient.HeldTotals;
 import io.epochsync.core.patient.JournalEntry;
+import io.epochsync.core.patient.PackedKey;
 import io.epochsync.core.patient.PatientCopy;
 import io.epochsync.core.team.Team;
 import io.epochsync.protocol.Operations;
@@ -66,7 +67,8 @@ public record ReviewApplier(
         writer.createChange(
             copy.getVersion() + 1,
             release.isCopy() ? JournalEntry.Kind.APPLIED : JournalEntry.Kind.RELEASED,
-            release.isCopy() ? ReviewDecider.createCopyKey(release.key()) : release.key(),
+            PackedKey.of(
+                release.isCopy() ? ReviewDecider.createCopyKey(release.key()) : release.key()),
             release.operations(),
             JournalEntry.NO_CONFLICTS),
         timeMillis);

@@ -13,6 +13,7 @@ import io.epochsync.core.patient.HeldWrite;
 import io.epochsync.core.patient.IdempotencyKeys;
 import io.epochsync.core.patient.JournalEntry;
 import io.epochsync.core.patient.KeyOutcome;
+import io.epochsync.core.patient.PackedKey;
 import io.epochsync.core.patient.PatientImage;
 import io.epochsync.core.patient.RecordStatus;
 import io.epochsync.core.patient.SeenVersions;
@@ -71,10 +72,11 @@ public final class WriteRules {
     }
     Set<String> purgedRecords = view.getCopy().findPurgedRecords(mutation.operations());
     Operations operations = mutation.operations().excludeRecords(purgedRecords);
-    KeyOutcome previous = view.findOutcome(mutation.key(), hashed.keyHash(), hashed.keyMillis());
+    KeyOutcome previous = view.findOutcome(hashed);
     // After a restore, the purge of a discarded write can precede any repeat of it. The redacted
     // operations of that repeat are deletes, which must be neither applied nor held.
     if ((previous == null || previous.refusal() != null)
+        && !view.getCopy().getPurgedRecords().isEmpty()
         && view.getCopy().getPurgedRecords().contains(HeldWrite.createPurgeId(mutation.key()))) {
       return refuseMutation(view, Reason.WRITE_PURGED, null);
     }
@@ -131,7 +133,9 @@ public final class WriteRules {
               hashes,
               image -> findConflicts(image, mutation.operations(), seen));
       reason = check.findHoldReason(mutation);
-      if (reason == null && hasUnseenChange(view, mutation, heldBasis, seen)) {
+      if (reason == null
+          && !wholeRecords.isEmpty()
+          && hasUnseenChange(view, mutation, heldBasis, seen)) {
         reason = Reason.CONFLICT;
       }
       // Guards that are not enforced are evaluated too, which loads what counting them needs.
@@ -154,10 +158,8 @@ public final class WriteRules {
         : GuardCheck.listFailures(mutation.guards().elements(), view, hashes);
   }
 
-  private boolean hasCopy(WriteView view, String key) {
-    String copyKey = ReviewDecider.createCopyKey(key);
-    return view.findOutcome(copyKey, hashes.hashText(copyKey), IdempotencyKeys.NO_TIMESTAMP)
-        != null;
+  private static boolean hasCopy(WriteView view, String key) {
+    return view.findOutcome(PackedKey.of(ReviewDecider.createCopyKey(key))) != null;
   }
 
   private static Decision holdWithinLimits(
@@ -247,15 +249,14 @@ public final class WriteRules {
   }
 
   /** The key decides while it is known, because a restore gives version numbers out again. */
-  private long findVersion(
+  private static long findVersion(
       HomeWriter writer, WriteView view, Dependency dependency, boolean isTrial) {
-    String key = dependency.key();
+    PackedKey key = PackedKey.of(dependency.key());
     JournalEntry pending = view.findPendingEntry(key);
     if (pending != null) {
       return pending.held() == null ? pending.version() : Basis.Source.NOT_APPLIED;
     }
-    long keyMillis = IdempotencyKeys.getTimestamp(key);
-    KeyOutcome outcome = view.findOutcome(key, hashes.hashText(key), keyMillis);
+    KeyOutcome outcome = view.findOutcome(key);
     if (outcome != null) {
       return outcome.refusal() == null ? outcome.version() : Basis.Source.NOT_APPLIED;
     }
@@ -263,7 +264,8 @@ public final class WriteRules {
       return isTrial ? view.getVersion() + 1 : Basis.Source.NOT_APPLIED;
     }
     return dependency.version() <= view.getVersion()
-            && view.mayHaveExpired(keyMillis, writer.authorHash())
+            && view.mayHaveExpired(
+                IdempotencyKeys.getTimestamp(dependency.key()), writer.authorHash())
         ? dependency.version()
         : LOST_VERSION;
   }

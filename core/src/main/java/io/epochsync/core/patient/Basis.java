@@ -173,12 +173,14 @@ public record Basis(
 
   /** Returns about the size of the encoding. */
   public int estimateBytes() {
-    return Long.BYTES * (policies.overwriteFields.size() + policies.wholeRecords.size())
-        + Guards.estimateBytes(guards)
-        + sources.stream()
-            .mapToInt(
-                source -> source.key.length() + Long.BYTES * (1 + source.suppliedHashes.size()))
-            .sum();
+
+    int byteCount =
+        Long.BYTES * (policies.overwriteFields.size() + policies.wholeRecords.size())
+            + Guards.estimateBytes(guards);
+    for (Source source : sources) {
+      byteCount += source.key.length() + Long.BYTES * (1 + source.suppliedHashes.size());
+    }
+    return byteCount;
   }
 
   private static List<Long> hashNames(

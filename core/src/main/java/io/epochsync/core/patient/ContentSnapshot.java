@@ -125,7 +125,7 @@ public record ContentSnapshot(
             decodeImage(store, stored, PatientImage.Scope.INDEX),
             hashes,
             lastEntry - stored.imageEntryCount);
-    visitJournal(stored, entry -> index.applyEntry(entry, new HashedEntry(entry, hashes)));
+    visitJournal(stored, entry -> index.applyEntry(entry, HashedEntry.of(entry, hashes)));
     return index;
   }
 

@@ -3,7 +3,6 @@ package io.epochsync.core.patient;
 import io.epochsync.protocol.ByteReader;
 import io.epochsync.protocol.ByteWriter;
 import io.epochsync.protocol.ChangeRows;
-import io.epochsync.protocol.Mutation;
 import io.epochsync.protocol.Operations;
 import java.nio.charset.StandardCharsets;
 
@@ -33,9 +32,6 @@ public final class EncodedChange {
   private int conflictsStart;
   private int conflictsEnd;
 
-  /** The {@link String#hashCode} of the key. */
-  int keyCode;
-
   public EncodedChange(String user, long authorHash, long decidedAtMillis, long committedAtMillis) {
     this.user = user;
     this.authorHash = authorHash;
@@ -45,23 +41,20 @@ public final class EncodedChange {
   }
 
   /** Writes the change and returns true, unless {@code key} is not a lowercase UUID. */
-  public static boolean tryWrite(Mutation mutation, byte[] conflicts, ByteWriter writer) {
-    PackedKey key = PackedKey.of(mutation.key());
+  public static boolean tryWrite(
+      PackedKey key, Operations operations, byte[] conflicts, ByteWriter writer) {
     if (key.text() != null) {
       return false;
     }
-    mutation.operations().write(writer);
-    writer
-        .writeLong(key.high())
-        .writeLong(key.low())
-        .writeBytes(conflicts)
-        .writeInt(mutation.key().hashCode());
+    operations.write(writer);
+    writer.writeLong(key.high()).writeLong(key.low()).writeBytes(conflicts);
     return true;
   }
 
   /**
    * Moves to the change that takes {@code newVersion}. Its patient is the string at {@code
-   * patientPosition}, which what {@link #tryWrite} wrote directly follows.
+   * patientPosition}, which what {@link #tryWrite} wrote directly follows. Before feature level 5,
+   * four more bytes followed that.
    */
   public void moveTo(byte[] entry, int patientPosition, long newVersion) {
     ByteReader reader = createReader(entry, patientPosition);
@@ -77,7 +70,6 @@ public final class EncodedChange {
     conflictsStart = reader.getPosition();
     reader.skip(reader.readCount());
     conflictsEnd = reader.getPosition();
-    keyCode = reader.readInt();
   }
 
   public long getVersion() {
@@ -101,7 +93,7 @@ public final class EncodedChange {
   public JournalEntry decodeEntry() {
     return new JournalEntry(
         JournalEntry.Kind.APPLIED,
-        decodeKey().toString(),
+        decodeKey(),
         version,
         authorHash,
         decodeConflicts(),

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One step in the history of a patient copy since its image was last written.
  *
- * @param key the idempotency key, or the record ID for {@code RECORD_PURGED}
+ * @param packedKey the idempotency key, or the record ID for {@code RECORD_PURGED}
  * @param version the patient version after the entry
  * @param authorHash for {@code RELEASE_REFUSED}, the ID of the refused call
  * @param conflicts see {@link ConflictBits}
@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record JournalEntry(
     Kind kind,
-    String key,
+    PackedKey packedKey,
     long version,
     long authorHash,
     byte[] conflicts,
@@ -64,9 +64,15 @@ public record JournalEntry(
     RELEASE_REFUSED
   }
 
+  /** Returns the text of {@code packedKey}. */
+  public String key() {
+    return packedKey.toString();
+  }
+
   /** Returns an entry without an author, conflicts or a held write. */
   public static JournalEntry of(Kind kind, String key, long version, Operations operations) {
-    return new JournalEntry(kind, key, version, 0, NO_CONFLICTS, operations, null, 0, 0, "", null);
+    return new JournalEntry(
+        kind, PackedKey.of(key), version, 0, NO_CONFLICTS, operations, null, 0, 0, "", null);
   }
 
   /** Returns the entry of a change that a mirror has received from the patient's home. */
@@ -79,7 +85,7 @@ public record JournalEntry(
       Kind kind, String key, long version, String actor, long timeMillis) {
     return new JournalEntry(
         kind,
-        key,
+        PackedKey.of(key),
         version,
         0,
         NO_CONFLICTS,
@@ -95,7 +101,7 @@ public record JournalEntry(
   public static JournalEntry ofRefusal(String key, long version, long callId) {
     return new JournalEntry(
         Kind.RELEASE_REFUSED,
-        key,
+        PackedKey.of(key),
         version,
         callId,
         NO_CONFLICTS,
@@ -111,7 +117,7 @@ public record JournalEntry(
   public JournalEntry redact(Operations remaining) {
     return new JournalEntry(
         kind,
-        key,
+        packedKey,
         version,
         authorHash,
         NO_CONFLICTS,
@@ -126,7 +132,7 @@ public record JournalEntry(
   JournalEntry withOperations(Operations replacement) {
     return new JournalEntry(
         kind,
-        key,
+        packedKey,
         version,
         authorHash,
         conflicts,
@@ -161,7 +167,7 @@ public record JournalEntry(
     Kind kind = KINDS[header & KIND_MASK];
     return new JournalEntry(
         kind,
-        reader.readString(),
+        PackedKey.of(reader.readString()),
         reader.readVarint(),
         reader.readLong(),
         reader.readBytes(),
@@ -181,7 +187,7 @@ public record JournalEntry(
                     | (timeMillis == 0 ? 0 : HAS_TIME_FLAG)
                     | (user.isEmpty() ? 0 : HAS_USER_FLAG)
                     | (basis == null ? 0 : HAS_BASIS_FLAG))
-            .writeString(key)
+            .writeString(key())
             .writeVarint(version)
             .writeLong(authorHash)
             .writeBytes(conflicts));

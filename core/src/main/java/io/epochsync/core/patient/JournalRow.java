@@ -43,7 +43,7 @@ final class JournalRow {
       lastUser = entry.user();
       members.output.writeString(lastUser);
     }
-    members.writeKey(PackedKey.of(entry.key()));
+    members.writeKey(entry.packedKey());
     members.writeVersion(entry.version());
     members.writeHash(entry.authorHash());
     if (hasConflicts) {
@@ -113,7 +113,7 @@ final class JournalRow {
       visitor.accept(
           new JournalEntry(
               kind,
-              members.readKey().toString(),
+              members.readKey(),
               members.readVersion(),
               members.readHash(),
               (header & HAS_CONFLICTS_FLAG) == 0 ? JournalEntry.NO_CONFLICTS : input.readBytes(),

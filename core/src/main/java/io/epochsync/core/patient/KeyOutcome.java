@@ -47,7 +47,7 @@ public record KeyOutcome(
     }
     HeldWrite held = entry.held();
     return new KeyOutcome(
-        PackedKey.of(entry.key()),
+        entry.packedKey(),
         held == null ? null : held.reason(),
         entry.version(),
         hashContent(operations, hashes),

@@ -1,7 +1,12 @@
 package io.epochsync.core.patient;
 
+import io.epochsync.core.model.Hashes;
+import io.epochsync.core.model.RecordCodec;
+import io.epochsync.protocol.ByteReader;
+import io.epochsync.protocol.ByteWriter;
 import java.util.Locale;
 import java.util.UUID;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -9,14 +14,18 @@ import org.jspecify.annotations.Nullable;
  * An idempotency key: the two halves of a lowercase UUID, or else its {@code text}. UUIDs sort
  * first, and those of version 7 by time.
  */
-record PackedKey(long high, long low, @Nullable String text) implements Comparable<PackedKey> {
+public record PackedKey(long high, long low, @Nullable String text)
+    implements Comparable<PackedKey>, RecordCodec.SelfEncoding {
+  /** In a record, a key is encoded as its text. */
+  public static final Function<ByteReader, PackedKey> DECODER = reader -> of(reader.readString());
+
   static final int UUID_LENGTH = 36;
 
   /** For each ASCII character, its value as a lowercase hexadecimal digit, or -1. */
   private static final int[] DIGIT_VALUES =
       IntStream.range(0, 128).map("0123456789abcdef"::indexOf).toArray();
 
-  static PackedKey of(String key) {
+  public static PackedKey of(String key) {
     if (key.length() == UUID_LENGTH
         && key.charAt(8) == '-'
         && key.charAt(13) == '-'
@@ -33,6 +42,16 @@ record PackedKey(long high, long low, @Nullable String text) implements Comparab
     return new PackedKey(0, 0, key);
   }
 
+  /** Returns the length of {@link #toString}. */
+  int getLength() {
+    return text == null ? UUID_LENGTH : text.length();
+  }
+
+  /** Returns the hash by which a {@link PatientIndex} knows the key. It is not stored. */
+  long computeHash(Hashes hashes) {
+    return text == null ? hashes.hashPair(high, low) : hashes.hashText(text);
+  }
+
   /** See {@link IdempotencyKeys#getTimestamp}. */
   long getTimestamp() {
     long uuidHigh =
@@ -40,6 +59,11 @@ record PackedKey(long high, long low, @Nullable String text) implements Comparab
             ? of(text.toLowerCase(Locale.ROOT)).high
             : high;
     return (uuidHigh & 0xF000) == 0x7000 ? uuidHigh >>> 16 : IdempotencyKeys.NO_TIMESTAMP;
+  }
+
+  @Override
+  public void write(ByteWriter writer) {
+    writer.writeString(toString());
   }
 
   @Override

@@ -152,7 +152,7 @@ public final class PatientContent {
    */
   long linkEntry(JournalEntry entry, long position) {
     hasPurgedData |= entry.kind() == JournalEntry.Kind.RECORD_PURGED;
-    return addToBuffer(entry.key().length() + entry.operations().getByteCount(), position)
+    return addToBuffer(entry.packedKey().getLength() + entry.operations().getByteCount(), position)
         ? chargeBuffer(entry)
         : 0;
   }
@@ -213,7 +213,7 @@ public final class PatientContent {
    * @param byteCounter gets the size of each entry that was read, and ends the search with false
    */
   @Nullable KeyOutcome findBufferedOutcome(
-      String key, TeamSegment segment, PatientStorage storage, LongPredicate byteCounter) {
+      PackedKey key, TeamSegment segment, PatientStorage storage, LongPredicate byteCounter) {
     int searchedCount = 0;
     for (JournalChain chain : createSnapshot(segment, storage).chains().reversed()) {
       for (var cursor = chain.new ReverseCursor(); cursor.hasPrevious(); ) {
@@ -228,7 +228,7 @@ public final class PatientContent {
                 && entry.kind() != JournalEntry.Kind.HELD)) {
           return null;
         }
-        if (entry.key().equals(key)) {
+        if (entry.packedKey().equals(key)) {
           return KeyOutcome.of(entry, storage.hashes);
         }
       }

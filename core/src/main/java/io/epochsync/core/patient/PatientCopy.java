@@ -34,10 +34,12 @@ public final class PatientCopy extends PagedValue<PatientCopy.Row> {
   public static final RecordCodec<Row> ROW_CODEC = RecordCodec.of(Row.class);
 
   private final PatientStorage storage;
-  private final Admission admission;
-
-  /** That of {@link #admission}, which a lookup then need not load. */
   private final String patient;
+
+  /** With the segment's team, these are the {@link Admission}, which would be another object. */
+  private final long admissionEpoch;
+
+  private final long admissionOffset;
 
   final TeamSegment segment;
   PatientContent content;
@@ -108,9 +110,10 @@ public final class PatientCopy extends PagedValue<PatientCopy.Row> {
 
   public PatientCopy(PatientStorage storage, Row row) {
     this.storage = storage;
-    admission = row.admission;
-    patient = admission.patient;
-    segment = storage.segments.getSegment(admission.team);
+    patient = row.admission.patient;
+    admissionEpoch = row.admission.epoch;
+    admissionOffset = row.admission.offset;
+    segment = storage.segments.getSegment(row.admission.team);
     content = new PatientContent(row.content);
     updateAssignment(row.role, row.assignment);
     version = row.version;
@@ -130,8 +133,9 @@ public final class PatientCopy extends PagedValue<PatientCopy.Row> {
 
   public PatientCopy(PatientStorage storage, Admission admission, ReceivedPatient received) {
     this.storage = storage;
-    this.admission = admission;
     patient = admission.patient;
+    admissionEpoch = admission.epoch;
+    admissionOffset = admission.offset;
     segment = storage.segments.getSegment(admission.team);
     updateAssignment(received.summary().role(), received.summary().assignment());
     content = received.content();
@@ -154,7 +158,7 @@ public final class PatientCopy extends PagedValue<PatientCopy.Row> {
   }
 
   public Admission getAdmission() {
-    return admission;
+    return new Admission(segment.team, patient, admissionEpoch, admissionOffset);
   }
 
   public Role getRole() {
@@ -270,7 +274,7 @@ public final class PatientCopy extends PagedValue<PatientCopy.Row> {
   public long prefetchMembers() {
     return patient.length()
         + content.getEntryCount()
-        + (view == null ? 0 : view.getIndex().getMemoryBytes());
+        + (view == null ? 0 : view.getIndex().prefetchLocation());
   }
 
   /** As {@link #prefetchMembers}, for what appending a decided write reads. */
@@ -359,7 +363,7 @@ public final class PatientCopy extends PagedValue<PatientCopy.Row> {
     updateAssignment(received.summary().role(), received.summary().assignment());
     content = received.content();
     applySummary(received.summary());
-    Invariants.checkEqual(mirrorVersion, version, "version", admission);
+    Invariants.checkEqual(mirrorVersion, version, "version", getAdmission());
   }
 
   public void setAssignment(Role newRole, Assignment newAssignment) {
@@ -438,7 +442,7 @@ public final class PatientCopy extends PagedValue<PatientCopy.Row> {
   }
 
   private void advanceVersion(long nextVersion, long offset) {
-    Invariants.checkEqual(version + 1, nextVersion, "next version", admission);
+    Invariants.checkEqual(version + 1, nextVersion, "next version", patient);
     if (version == imageVersion) {
       imageEndOffset = offset;
     }
@@ -510,7 +514,7 @@ public final class PatientCopy extends PagedValue<PatientCopy.Row> {
     boolean mustFlush = isFlushDue || isEvicted;
     isFlushDue = false;
     return new Row(
-        admission,
+        getAdmission(),
         content.captureRows(checkpoint, this, mustFlush),
         role,
         assignment,
@@ -529,7 +533,7 @@ public final class PatientCopy extends PagedValue<PatientCopy.Row> {
 
   @Override
   protected long estimateBytes() {
-    return 356 + patient.length() + (held.isEmpty() ? 0 : 40) + purgedRecordBytes;
+    return 310 + patient.length() + (held.isEmpty() ? 0 : 40) + purgedRecordBytes;
   }
 
   @Override
@@ -573,7 +577,7 @@ public final class PatientCopy extends PagedValue<PatientCopy.Row> {
               isEvicted || snapshot.contentId() != content.getId()
                   ? null
                   : Objects.requireNonNull(
-                          prepared, () -> "the store lacks the image of " + admission)
+                          prepared, () -> "the store lacks the image of " + getAdmission())
                       .install();
         });
   }
@@ -590,7 +594,7 @@ public final class PatientCopy extends PagedValue<PatientCopy.Row> {
     return index.entryCount == getEntryCount()
         || catchUp(
             index.entryCount,
-            entry -> index.applyEntry(entry, new HashedEntry(entry, storage.hashes)));
+            entry -> index.applyEntry(entry, HashedEntry.of(entry, storage.hashes)));
   }
 
   private @Nullable WriteView installView(PatientIndex index) {

@@ -121,7 +121,7 @@ public final class PatientIndex {
             spareCount,
             hashes);
     for (KeyOutcome outcome : outcomes) {
-      index.addKey(hashes.hashText(outcome.key().toString()), outcome.key().getTimestamp());
+      index.addKey(outcome.key().computeHash(hashes), outcome.key().getTimestamp());
     }
     index.entryCount = image.entryCount;
     index.lacksRecords = records == null;
@@ -164,6 +164,11 @@ public final class PatientIndex {
   /** Frees the tables, after which the index is invalid. */
   void free() {
     words.free();
+  }
+
+  /** Loads what locates the tables into the CPU cache. The caller must consume the result. */
+  long prefetchLocation() {
+    return words.prefetchLocation();
   }
 
   /** Loads the entries of {@code write} into the CPU cache. The caller must consume the result. */
@@ -432,6 +437,8 @@ public final class PatientIndex {
   /** Also adds the fingerprints of {@code removedKeys}. */
   private void resizeTables(
       int expectedRecords, int expectedKeys, int expectedStamps, long[] removedKeys) {
+    // Rehashing reads every word, which is faster on the heap.
+    words.moveToHeap();
     HashTable records = getRecords();
     HashTable keys = getKeys();
     HashTable stamps = getStamps();
@@ -447,7 +454,6 @@ public final class PatientIndex {
     stamps.copyEntries(getStamps());
     fingerprintCount += removedKeys.length;
     fingerprints.mergeInto(getKeyFingerprints(), removedKeys);
-    records.words().free();
   }
 
   /** Sets any status but {@code MISSING}. */

@@ -34,7 +34,7 @@ final class PendingEntries {
     firstFreeSlot = nextSlots[slot];
     entries[slot] = entry;
     views[slot] = view;
-    keyHashes[slot] = entry.key().hashCode();
+    keyHashes[slot] = entry.packedKey().hashCode();
     nextSlots[slot] = NO_SLOT;
     if (lastSlot != NO_SLOT) {
       nextSlots[lastSlot] = slot;
@@ -43,8 +43,8 @@ final class PendingEntries {
   }
 
   /** Compares hashes, because the entry in {@code slot} has usually left the CPU cache. */
-  boolean mayHaveKey(int slot, int keyCode) {
-    return keyHashes[slot] == keyCode;
+  boolean mayHaveKey(int slot, PackedKey key) {
+    return keyHashes[slot] == key.hashCode();
   }
 
   /** Frees {@code firstSlot} of a view, and returns the view's next slot. */
@@ -61,11 +61,12 @@ final class PendingEntries {
    * Returns the last entry with {@code key} among those from {@code firstSlot} on, or null. A key
    * has two if a clock jump has expired the first.
    */
-  @Nullable JournalEntry findEntry(int firstSlot, String key) {
+  @Nullable JournalEntry findEntry(int firstSlot, PackedKey key) {
     int keyHash = key.hashCode();
     JournalEntry last = null;
     for (int slot = firstSlot; slot != NO_SLOT; slot = nextSlots[slot]) {
-      if (keyHashes[slot] == keyHash && Objects.requireNonNull(entries[slot]).key().equals(key)) {
+      if (keyHashes[slot] == keyHash
+          && Objects.requireNonNull(entries[slot]).packedKey().equals(key)) {
         last = entries[slot];
       }
     }

@@ -78,7 +78,7 @@ public final class RecordDraft {
       range.applyEntry(
           new JournalEntry(
               JournalEntry.Kind.RELEASED,
-              "",
+              PackedKey.of(""),
               version,
               authorHash,
               JournalEntry.NO_CONFLICTS,

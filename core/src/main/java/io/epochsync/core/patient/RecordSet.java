@@ -193,7 +193,7 @@ public final class RecordSet {
 
   void applyEntry(JournalEntry entry) {
     if (pages.size() == 1 || entry.kind() == JournalEntry.Kind.RECORD_PURGED) {
-      findPage(entry.key()).applyEntry(entry);
+      findPage(pages.size() == 1 ? "" : entry.key()).applyEntry(entry);
       return;
     }
     for (Operations operation : entry.operations().split()) {

@@ -101,7 +101,7 @@ public record SegmentRecord(
   /** Writes the short form of an applied write, if {@code entry} is one and has a UUID key. */
   private static boolean tryWriteApplied(
       JournalEntry entry, Event.Change change, ByteWriter record) {
-    PackedKey key = PackedKey.of(entry.key());
+    PackedKey key = entry.packedKey();
     if (entry.kind() != JournalEntry.Kind.APPLIED
         || key.text() != null
         || entry.basis() != null
@@ -123,7 +123,7 @@ public record SegmentRecord(
     record.readByte();
     return new JournalEntry(
         JournalEntry.Kind.APPLIED,
-        new PackedKey(record.readLong(), record.readLong(), null).toString(),
+        new PackedKey(record.readLong(), record.readLong(), null),
         version,
         record.readLong(),
         record.readBytes(),

@@ -27,8 +27,8 @@ public final class TeamSegment {
   /** Records that are not changes can make a short tail retain this much. */
   private static final int MAX_TAIL_BYTES = 1 << 20;
 
+  final String team;
   private final TeamSegments owner;
-  private final String team;
   private final AppendLog log;
   private @Nullable FeedTail tail;
   private List<PatientCopy> bufferingCopies = new ArrayList<>();

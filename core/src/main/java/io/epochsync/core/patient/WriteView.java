@@ -87,7 +87,16 @@ public final class WriteView extends Cache.Item {
   }
 
   /** Returns the outcome of {@code key}, or null if the key is unknown or has expired. */
-  public @Nullable KeyOutcome findOutcome(String key, long keyHash, long keyMillis) {
+  public @Nullable KeyOutcome findOutcome(PackedKey key) {
+    return findOutcome(key, key.computeHash(storage.hashes), key.getTimestamp());
+  }
+
+  /** As the other form, for the key of {@code write}. */
+  public @Nullable KeyOutcome findOutcome(HashedEntry write) {
+    return findOutcome(write.key(), write.keyHash(), write.keyMillis());
+  }
+
+  private @Nullable KeyOutcome findOutcome(PackedKey key, long keyHash, long keyMillis) {
     if (!index.mayContainKey(keyHash, keyMillis)) {
       return null;
     }
@@ -99,12 +108,12 @@ public final class WriteView extends Cache.Item {
             ? findRecentOutcome(key)
             : null;
     return outcome == null
-        ? getLedgerImage().findOutcome(key, copy.getKeyHorizonMillis())
+        ? getLedgerImage().findOutcome(key.toString(), copy.getKeyHorizonMillis())
         : outcome;
   }
 
   /** Returns the decided entry with {@code key} that is not applied yet, or null. */
-  public @Nullable JournalEntry findPendingEntry(String key) {
+  public @Nullable JournalEntry findPendingEntry(PackedKey key) {
     return storage.pendingEntries.findEntry(firstPendingSlot, key);
   }
 
@@ -159,7 +168,7 @@ public final class WriteView extends Cache.Item {
   void followEntry(JournalEntry entry) {
     if (hasPendingEntries()) {
       countHeldWrite(entry, -1);
-      finishPendingEntry(entry.key().hashCode());
+      finishPendingEntry(entry.packedKey());
     } else {
       updateImages(entry);
     }
@@ -168,7 +177,7 @@ public final class WriteView extends Cache.Item {
   /** As {@link #followEntry}. It decodes {@code change} only for an image that lacks it. */
   void followChange(EncodedChange change) {
     if (hasPendingEntries()) {
-      finishPendingEntry(change.keyCode);
+      finishPendingEntry(change.decodeKey());
     } else if (isLoaded(image) || isLoaded(ledgerImage)) {
       updateImages(change.decodeEntry());
     }
@@ -185,8 +194,8 @@ public final class WriteView extends Cache.Item {
     }
   }
 
-  private void finishPendingEntry(int keyCode) {
-    if (!storage.pendingEntries.mayHaveKey(firstPendingSlot, keyCode)) {
+  private void finishPendingEntry(PackedKey key) {
+    if (!storage.pendingEntries.mayHaveKey(firstPendingSlot, key)) {
       throw new IllegalStateException(
           copy.getAdmission()
               + " got another key than the decided key "
@@ -247,7 +256,7 @@ public final class WriteView extends Cache.Item {
     return cached != null && cached.isLoaded();
   }
 
-  private @Nullable KeyOutcome findRecentOutcome(String key) {
+  private @Nullable KeyOutcome findRecentOutcome(PackedKey key) {
     JournalEntry pending = findPendingEntry(key);
     return pending == null
         ? copy.content.findBufferedOutcome(key, copy.segment, storage, this::countSearchedBytes)

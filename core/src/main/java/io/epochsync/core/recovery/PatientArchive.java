@@ -18,6 +18,7 @@ import io.epochsync.core.patient.HeldMutation;
 import io.epochsync.core.patient.HeldTotals;
 import io.epochsync.core.patient.HeldWrite;
 import io.epochsync.core.patient.JournalEntry;
+import io.epochsync.core.patient.PackedKey;
 import io.epochsync.core.patient.PatientImage;
 import io.epochsync.core.patient.RecordStatus;
 import io.epochsync.protocol.MutationResult;
@@ -323,7 +324,7 @@ final class PatientArchive {
     lastHeldMillis = Math.max(lastHeldMillis + 1, entry.timeMillis());
     return new JournalEntry(
         JournalEntry.Kind.HELD,
-        key,
+        PackedKey.of(key),
         version,
         entry.authorHash(),
         JournalEntry.NO_CONFLICTS,

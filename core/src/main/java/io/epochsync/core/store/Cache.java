@@ -1,5 +1,7 @@
 package io.epochsync.core.store;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +15,7 @@ public final class Cache {
   private static final int MAX_VISITS_PER_TRIM = 256;
 
   private final long budgetBytes;
+  private final List<Runnable> trimActions = new ArrayList<>();
   private long usedBytes;
   private int itemCount;
   private BooleanSupplier spareItemEvictor = () -> false;
@@ -107,8 +110,15 @@ public final class Cache {
     }
   }
 
+  /** Runs {@code action} when no task uses what it has looked up so far. */
+  void runAtNextTrim(Runnable action) {
+    trimActions.add(action);
+  }
+
   /** Visits a bounded number of items, while the cache exceeds its budget. */
   public void trim() {
+    trimActions.forEach(Runnable::run);
+    trimActions.clear();
     if (usedBytes > budgetBytes && spareItemEvictor.getAsBoolean()) {
       return;
     }

@@ -15,6 +15,8 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
@@ -36,10 +38,15 @@ public final class PagedMap<R, V extends PagedValue<R>> {
 
   final CachedStore store;
   final Consumer<V> unloadListener;
+  final RecordCodec<R> codec;
   private final Table table;
   private final String owner;
-  private final RecordCodec<R> codec;
+
   private final Function<R, V> valueFactory;
+
+  /** Returns the key of a row. It is null unless the map is flat. */
+  private @Nullable Function<R, String> flatKeyReader;
+
   private final NavigableMap<String, MapPage<R, V>> pages = new TreeMap<>();
   int unloadedPageCount;
 
@@ -59,6 +66,22 @@ public final class PagedMap<R, V extends PagedValue<R>> {
     this.codec = codec;
     this.valueFactory = valueFactory;
     this.unloadListener = unloadListener;
+  }
+
+  /**
+   * Returns a map that keeps its values as {@link FlatRow}s from one {@link Cache#trim} until their
+   * next use. A value must have no state that its row lacks, and its {@link PagedValue#captureRow}
+   * must not use the checkpoint. Any thread can call {@code keyReader}.
+   */
+  public static <R, V extends PagedValue<R>> PagedMap<R, V> createFlat(
+      CachedStore store,
+      Table table,
+      RecordCodec<R> codec,
+      Function<R, V> valueFactory,
+      Function<R, String> keyReader) {
+    PagedMap<R, V> map = new PagedMap<>(store, table, "", codec, valueFactory, _ -> {});
+    map.flatKeyReader = keyReader;
+    return map;
   }
 
   /** Returns false if no lookup can miss. */
@@ -88,7 +111,7 @@ public final class PagedMap<R, V extends PagedValue<R>> {
   public @Nullable V find(String key) {
     MapPage<R, V> page = findPage(key);
     int index = page == null ? -1 : page.findIndex(key);
-    return page == null || index < 0 ? null : page.getValues().get(index);
+    return page == null || index < 0 ? null : page.getValue(index);
   }
 
   /** Adds {@code value}, whose key must be absent. */
@@ -101,7 +124,7 @@ public final class PagedMap<R, V extends PagedValue<R>> {
           table + " of '" + owner + "' already has key " + value.getKey());
     }
     page.insertValue(index, value);
-    if (page.getValues().size() > MAX_PAGE_VALUES) {
+    if (page.getValueCount() > MAX_PAGE_VALUES) {
       // Ascending keys fill the last page completely.
       boolean isAppend = index == MAX_PAGE_VALUES && page.firstKey.equals(pages.lastKey());
       splitPage(page, isAppend ? index : MAX_PAGE_VALUES / 2);
@@ -123,8 +146,8 @@ public final class PagedMap<R, V extends PagedValue<R>> {
 
   /** Adds {@code rows}, whose keys follow all others, as a new page. It never misses. */
   public void appendPage(List<R> rows) {
-    List<V> values = createValues(rows);
-    createPage(hasPages() ? values.getFirst().getKey() : "", values);
+    List<Object> slots = createValues(rows);
+    createPage(hasPages() ? MapPage.getKey(slots.getFirst()) : "", slots);
   }
 
   /** Returns whether a value was ever added. It never misses. */
@@ -136,10 +159,10 @@ public final class PagedMap<R, V extends PagedValue<R>> {
   public void remove(String key) {
     MapPage<R, V> page = Objects.requireNonNull(findPage(key));
     int index = page.findIndex(key);
-    page.removeValues(index, index + 1);
+    page.removeSlots(index, index + 1);
     // The previous page takes over the range, so it must be loaded for prefetched keys to stay so.
     Map.Entry<String, MapPage<R, V>> previous = pages.lowerEntry(page.firstKey);
-    if (page.getValues().isEmpty() && previous != null && previous.getValue().isLoaded()) {
+    if (page.getValueCount() == 0 && previous != null && previous.getValue().isLoaded()) {
       pages.remove(page.firstKey);
       page.deletePage();
       store.changes.getNextCheckpoint().deleteRow(createKey(Table.MAP_BOUNDARY, page.firstKey));
@@ -158,7 +181,11 @@ public final class PagedMap<R, V extends PagedValue<R>> {
             pages.lastEntry(),
             entry -> entry != null && entry.getValue().isLoaded(),
             entry -> pages.lowerEntry(entry.getKey()))
-        .flatMap(entry -> entry.getValue().getValues().reversed().stream());
+        .map(Map.Entry::getValue)
+        .flatMap(
+            page ->
+                IntStream.iterate(page.getValueCount() - 1, index -> index >= 0, index -> index - 1)
+                    .mapToObj(page::getValue));
   }
 
   /** Adds up to {@code maxCount} pages that are not in memory to the running attempt. */
@@ -170,8 +197,8 @@ public final class PagedMap<R, V extends PagedValue<R>> {
   }
 
   void splitLargePage(MapPage<R, V> page) {
-    if (page.getValueBytes() > MAX_PAGE_BYTES && page.getValues().size() > 1) {
-      splitPage(page, page.getValues().size() / 2);
+    if (page.getValueBytes() > MAX_PAGE_BYTES && page.getValueCount() > 1) {
+      splitPage(page, page.getValueCount() / 2);
     }
   }
 
@@ -179,29 +206,55 @@ public final class PagedMap<R, V extends PagedValue<R>> {
     return kind.startKey().writeEnum(table).writeString(owner).writeString(firstKey).toByteArray();
   }
 
-  byte[] encodeRows(List<R> rows) {
+  boolean isFlat() {
+    return flatKeyReader != null;
+  }
+
+  V decodeValue(byte[] row) {
+    return valueFactory.apply(codec.decode(row));
+  }
+
+  byte[] encodeFlatRow(V value) {
+    return FlatRow.encode(
+        value.getKey(), codec.encode(value.captureRow(store.changes.getNextCheckpoint())));
+  }
+
+  static byte[] encodePage(List<Supplier<byte[]>> rows) {
     ByteWriter output = new ByteWriter();
     Compression.writeSection(
-        new ByteWriter(4096).writeList(rows, (row, writer) -> writer.writeBytes(codec.encode(row))),
+        new ByteWriter(4096).writeList(rows, (row, writer) -> writer.writeBytes(row.get())),
         output);
     return output.toByteArray();
   }
 
-  List<R> decodeRows(byte[] bytes) {
-    return new ByteReader(Compression.readSection(new ByteReader(bytes), Integer.MAX_VALUE))
-        .readList(reader -> codec.decode(reader.readBytes()));
+  /** Runs on any thread. The result returns the page's slots on the state thread. */
+  Supplier<List<Object>> decodePage(byte[] bytes) {
+    ByteReader rows =
+        new ByteReader(Compression.readSection(new ByteReader(bytes), Integer.MAX_VALUE));
+    Function<R, String> keyReader = flatKeyReader;
+    if (keyReader == null) {
+      List<R> decoded = rows.readList(reader -> codec.decode(reader.readBytes()));
+      return () -> createValues(decoded);
+    }
+    List<Object> slots =
+        rows.readList(
+            reader -> {
+              byte[] row = reader.readBytes();
+              return FlatRow.encode(keyReader.apply(codec.decode(row)), row);
+            });
+    return () -> slots;
   }
 
-  List<V> createValues(List<R> rows) {
-    List<V> values = new ArrayList<>(rows.size());
+  private List<Object> createValues(List<R> rows) {
+    List<Object> values = new ArrayList<>(rows.size());
     rows.forEach(row -> values.add(valueFactory.apply(row)));
     return values;
   }
 
   /** Moves the values from {@code index} on to a new page. */
   private void splitPage(MapPage<R, V> page, int index) {
-    List<V> upper = page.removeValues(index, page.getValues().size());
-    splitLargePage(createPage(upper.getFirst().getKey(), upper));
+    List<Object> upper = page.removeSlots(index, page.getValueCount());
+    splitLargePage(createPage(MapPage.getKey(upper.getFirst()), upper));
     splitLargePage(page);
   }
 
@@ -216,9 +269,9 @@ public final class PagedMap<R, V extends PagedValue<R>> {
     return page;
   }
 
-  private MapPage<R, V> createPage(String firstKey, List<V> values) {
+  private MapPage<R, V> createPage(String firstKey, List<Object> slots) {
     MapPage<R, V> page = registerPage(firstKey);
-    page.setValues(values);
+    page.setSlots(slots);
     page.markDirty();
     store
         .changes
@@ -230,20 +283,19 @@ public final class PagedMap<R, V extends PagedValue<R>> {
 
   private final class ValueIterator implements Iterator<V> {
     private @Nullable MapPage<R, V> page;
-    private List<V> values = List.of();
+
     private int index;
 
     ValueIterator(String afterKey) {
       page = findPage(afterKey);
       if (page != null) {
-        values = page.getValues();
         index = Math.abs(page.findIndex(afterKey) + 1);
       }
     }
 
     @Override
     public boolean hasNext() {
-      while (page != null && index == values.size()) {
+      while (page != null && index == page.getValueCount()) {
         Iterator<MapPage<R, V>> following = pages.tailMap(page.firstKey, false).values().iterator();
         page = following.hasNext() ? following.next() : null;
         if (page != null) {
@@ -255,7 +307,6 @@ public final class PagedMap<R, V extends PagedValue<R>> {
               store.readAhead(later.createLoad());
             }
           }
-          values = page.getValues();
           index = 0;
         }
       }
@@ -267,7 +318,7 @@ public final class PagedMap<R, V extends PagedValue<R>> {
       if (!hasNext()) {
         throw new NoSuchElementException();
       }
-      return values.get(index++);
+      return Objects.requireNonNull(page).getValue(index++);
     }
   }
 }

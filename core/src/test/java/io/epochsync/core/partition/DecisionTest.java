@@ -11,7 +11,7 @@ import io.epochsync.core.command.Decision;
 import io.epochsync.core.command.WriteOutcome;
 import io.epochsync.core.model.Author;
 import io.epochsync.core.model.FeatureLevel;
-import io.epochsync.core.patient.IdempotencyKeys;
+import io.epochsync.core.patient.PackedKey;
 import io.epochsync.core.patient.PatientCopy;
 import io.epochsync.core.patient.WriteView;
 import io.epochsync.core.testing.CountingQuota;
@@ -225,13 +225,9 @@ final class DecisionTest {
     writeAndTrimKeys(200);
     Partition partition = cluster.getLeader(NORTH).getPartition();
     WriteView view = partition.findCopy("north", "p1").getView();
-    long keyHash = partition.config.hashes().hashText(queuedKey);
-    long keyMillis = IdempotencyKeys.getTimestamp(queuedKey);
 
     assertThat(view.getIndex().hasStampsAfter(1)).isFalse();
-    assertThat(
-            partition.store.findLoaded(
-                () -> view.findOutcome(queuedKey, keyHash, keyMillis) == null))
+    assertThat(partition.store.findLoaded(() -> view.findOutcome(PackedKey.of(queuedKey)) == null))
         .isTrue();
   }
 

@@ -5,24 +5,25 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochsync.protocol.ByteWriter;
 import io.epochsync.protocol.Event;
 import io.epochsync.protocol.Field;
-import io.epochsync.protocol.Mutation;
 import io.epochsync.protocol.Operation;
 import io.epochsync.protocol.Operations;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class EncodedChangeTest {
   private static final String KEY = "01900000-0000-7abc-8def-0123456789ab";
   private static final Operations OPERATIONS =
       Operations.of(Operation.update("chart", Field.of("note", '"' + "x".repeat(300) + '"')));
 
+  /** Before feature level 5, four more bytes followed a change. */
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void hasTheRecordOfItsDecodedEntry(boolean hasConflict) {
+  @CsvSource({"false, 0", "true, 0", "true, 4"})
+  void hasTheRecordOfItsDecodedEntry(boolean hasConflict, int trailingBytes) {
     byte[] conflicts = hasConflict ? new byte[] {1} : JournalEntry.NO_CONFLICTS;
     ByteWriter entry = new ByteWriter().writeByte(0).writeString("p1");
-    EncodedChange.tryWrite(Mutation.of(KEY, "p1", OPERATIONS), conflicts, entry);
+    EncodedChange.tryWrite(PackedKey.of(KEY), OPERATIONS, conflicts, entry);
+    entry.writeRaw(new byte[trailingBytes]);
     EncodedChange change = new EncodedChange("nurse", -5, 1_000, 1_200);
     change.moveTo(entry.toByteArray(), 1, 300);
     ByteWriter actual = new ByteWriter();
@@ -35,7 +36,7 @@ final class EncodedChangeTest {
         .isEqualTo(
             new JournalEntry(
                 JournalEntry.Kind.APPLIED,
-                KEY,
+                PackedKey.of(KEY),
                 300,
                 -5,
                 conflicts,
@@ -54,9 +55,9 @@ final class EncodedChangeTest {
   @Test
   void keyInUpperCaseKeepsItsText() {
     ByteWriter entry = new ByteWriter();
-    Mutation mutation = Mutation.of(KEY.replace('a', 'A'), "p1", OPERATIONS);
+    PackedKey key = PackedKey.of(KEY.replace('a', 'A'));
 
-    assertThat(EncodedChange.tryWrite(mutation, JournalEntry.NO_CONFLICTS, entry)).isFalse();
+    assertThat(EncodedChange.tryWrite(key, OPERATIONS, JournalEntry.NO_CONFLICTS, entry)).isFalse();
     assertThat(entry.size()).isZero();
   }
 }

@@ -73,7 +73,7 @@ final class HomeLedgerTest {
     image.apply(
         new JournalEntry(
             JournalEntry.Kind.HELD,
-            key,
+            PackedKey.of(key),
             image.getVersion(),
             0,
             JournalEntry.NO_CONFLICTS,

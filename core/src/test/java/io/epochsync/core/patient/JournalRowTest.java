@@ -45,7 +45,7 @@ final class JournalRowTest {
     boolean isHeld = random.nextInt(4) == 0;
     return new JournalEntry(
         isHeld ? JournalEntry.Kind.HELD : JournalEntry.Kind.APPLIED,
-        key,
+        PackedKey.of(key),
         random.nextInt(1000),
         random.nextLong(-20, 20),
         random.nextBoolean() ? JournalEntry.NO_CONFLICTS : new byte[] {1},

@@ -45,6 +45,16 @@ final class SegmentRecordTest {
   private static JournalEntry createEntry(
       JournalEntry.Kind kind, String key, String user, long timeMillis) {
     return new JournalEntry(
-        kind, key, 7, -3, new byte[] {1}, OPERATIONS, null, timeMillis, 0, user, null);
+        kind,
+        PackedKey.of(key),
+        7,
+        -3,
+        new byte[] {1},
+        OPERATIONS,
+        null,
+        timeMillis,
+        0,
+        user,
+        null);
   }
 }

@@ -9,6 +9,8 @@ import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class PagedMapTest {
   private static final long BUDGET_BYTES = 40_000;
@@ -18,12 +20,17 @@ final class PagedMapTest {
   private CachedStore store;
   private PagedMap<String, RowValue<String>> map;
 
+  private boolean isFlat;
+
   PagedMapTest() {
     openMap();
   }
 
-  @Test
-  void matchesASortedSetThroughEvictionsAndRestartsWithoutBlocking() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void matchesASortedSetThroughEvictionsAndRestartsWithoutBlocking(boolean isFlat) {
+    this.isFlat = isFlat;
+    openMap();
     Random random = new Random(1);
     TreeSet<String> expected = new TreeSet<>();
     for (int step = 1; step <= 30_000; step++) {
@@ -53,6 +60,21 @@ final class PagedMapTest {
   }
 
   @Test
+  void flatMapKeepsOneObjectForAValueOnlyUntilTheNextTrim() {
+    isFlat = true;
+    openMap();
+    RowValue<String> added = new RowValue<>("a", "a");
+    map.add(added);
+    assertThat(map.find("a")).isSameAs(added);
+
+    caches.trimAll();
+
+    RowValue<String> decoded = map.find("a");
+    assertThat(decoded).isNotSameAs(added).isSameAs(map.find("a"));
+    assertThat(decoded.getRow()).isEqualTo("a");
+  }
+
+  @Test
   void loadThatAChangeHasOvertakenIsIgnored() {
     IntStream.range(0, 2_000)
         .mapToObj(PagedMap::formatKey)
@@ -78,13 +100,20 @@ final class PagedMapTest {
   private void openMap() {
     store = new CachedStore(rows, caches, new ChangeTracker());
     map =
-        new PagedMap<>(
-            store,
-            Table.ADMISSION,
-            "north",
-            RecordCodec.of(String.class),
-            key -> new RowValue<>(key, key),
-            _ -> {});
+        isFlat
+            ? PagedMap.createFlat(
+                store,
+                Table.ADMISSION,
+                RecordCodec.of(String.class),
+                key -> new RowValue<>(key, key),
+                key -> key)
+            : new PagedMap<>(
+                store,
+                Table.ADMISSION,
+                "north",
+                RecordCodec.of(String.class),
+                key -> new RowValue<>(key, key),
+                _ -> {});
     PagedMap.loadBoundaries(rows, Table.ADMISSION, _ -> map);
     store.attachCaches();
   }

@@ -9,7 +9,7 @@ import io.epochsync.cluster.data.routing.Directories;
 import io.epochsync.cluster.runtime.RpcTypes;
 import io.epochsync.core.directory.PatientEntry;
 import io.epochsync.core.partition.Partition;
-import io.epochsync.core.patient.IdempotencyKeys;
+import io.epochsync.core.patient.PackedKey;
 import io.epochsync.core.patient.PatientCopy;
 import java.util.HashMap;
 import java.util.List;
@@ -83,11 +83,7 @@ public final class ImportPreview {
     if (home == null || home.getRole() != PatientCopy.Role.HOME) {
       return new Response(false, false);
     }
-    if (query.key != null
-        && home.getView()
-                .findOutcome(
-                    query.key, state.getHashes().hashText(query.key), IdempotencyKeys.NO_TIMESTAMP)
-            != null) {
+    if (query.key != null && home.getView().findOutcome(PackedKey.of(query.key)) != null) {
       return new Response(true, true);
     }
     return new Response(
