@@ -31,6 +31,18 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: More than 1% of mutations must be sent again.
+      - alert: EpochsyncPolicyInvalid
+        expr: epochsync_policy_invalid > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot load its changed policy file, and applies the previous one. Its log has the errors."
+      - alert: EpochsyncPolicyVersionsDiffer
+        expr: max(epochsync_policy_version) != min(epochsync_policy_version)
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: The nodes apply different write policies, so a write's outcome depends on the node that receives it.
       - alert: EpochsyncRequestsRefused
         expr: >-
           sum by (instance) (rate(epochsync_http_responses_total{status="503"}[5m]))

@@ -110,7 +110,6 @@
       <groupId>com.networknt</groupId>
       <artifactId>json-schema-validator</artifactId>
       <version>2.0.8</version>
-      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>io.epochsync</groupId>

@@ -3,6 +3,7 @@ import type { JsonText, MutationResult } from '@epochsync/client';
 const RESULT_EXPLANATIONS: Record<string, string> = {
   access_revoked: 'arrived after the reassignment. The server keeps it for review.',
   conflict: 'would have replaced a newer text. The server keeps it for review.',
+  rule_violation: 'violates a write rule. The server keeps it for review.',
   depends_on_held: 'builds on a write that is not in the chart. The server keeps it for review.',
   unconfirmed_replay: 'was sent before a restore. The server keeps it for review.',
   base_lost: 'builds on a change that a restore has lost. The server keeps it for review.',

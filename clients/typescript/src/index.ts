@@ -26,6 +26,7 @@ export type { Identity, Owner } from './protocol/identity.js';
 export { JsonText } from './protocol/json-text.js';
 export type { JsonInput } from './protocol/json-text.js';
 export type {
+  AwaitingConflict,
   AwaitingWrite,
   Edit,
   Mutation,
@@ -33,6 +34,8 @@ export type {
   OperationInput,
 } from './protocol/mutation.js';
 export type { Operation, Records } from './protocol/operations.js';
+export { findWriteRule } from './protocol/write-policy.js';
+export type { WritePolicy, WriteRule } from './protocol/write-policy.js';
 export type { IndexValue } from './query/index-values.js';
 export type { QueryListener } from './query/query-runner.js';
 export type { IndexDefinition, Query, QueryRow } from './query/query.js';

@@ -13,6 +13,7 @@ import { WITHDRAWAL_REFUSED } from './local/write-state.js';
 import { checkIdentifier, MAX_PRIORITY_PATIENTS } from './protocol/limits.js';
 import { validateEdit } from './protocol/mutation.js';
 import type { AwaitingWrite, Edit, ValidEdit } from './protocol/mutation.js';
+import type { WritePolicy } from './protocol/write-policy.js';
 import { QueryRunner } from './query/query-runner.js';
 import type { QueryListener } from './query/query-runner.js';
 import type { Query, QueryRow } from './query/query.js';
@@ -261,11 +262,14 @@ export class SyncClient {
   /** Asks the server for the oldest 1,000 held writes of all users to `patient`. */
   async fetchAwaitingWrites(patient: string, options: CallOptions = {}): Promise<AwaitingWrite[]> {
     checkIdentifier('patient', patient);
-    let writes: AwaitingWrite[] = [];
-    await this.callServer(options, async (transport, baseUrl) => {
-      writes = await transport.listAwaitingWrites(baseUrl, patient);
-    });
-    return writes;
+    return this.callServer(options, (transport, baseUrl) =>
+      transport.listAwaitingWrites(baseUrl, patient),
+    );
+  }
+
+  /** Asks the server for its write rules. They are not stored. */
+  fetchWritePolicy(options: CallOptions = {}): Promise<WritePolicy> {
+    return this.callServer(options, (transport, baseUrl) => transport.readWritePolicy(baseUrl));
   }
 
   /**
@@ -378,10 +382,10 @@ export class SyncClient {
   }
 
   /** Repeats `request` after transient failures, as `sync` does. */
-  private async callServer(
+  private async callServer<T>(
     { signal }: CallOptions,
-    request: (transport: Transport, baseUrl: string) => Promise<void>,
-  ): Promise<void> {
+    request: (transport: Transport, baseUrl: string) => Promise<T>,
+  ): Promise<T> {
     await this.runAsOwner('read', () => undefined);
     this.checkOpen();
     throwIfAborted(signal);
@@ -390,11 +394,13 @@ export class SyncClient {
     signal?.addEventListener('abort', abortCall);
     this.callRunners.add(runner);
     try {
+      let result: T | undefined;
       runner.startTask('call', undefined, async ({ transport, route }) => {
-        await request(transport, route.selectBaseUrl());
+        result = await request(transport, route.selectBaseUrl());
         return 'finished';
       });
       await runner.awaitSuccess();
+      return result as T;
     } finally {
       signal?.removeEventListener('abort', abortCall);
       this.callRunners.delete(runner);

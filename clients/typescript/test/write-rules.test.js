@@ -10,11 +10,15 @@ import { createTemporaryDirectory } from './support/files.js';
 import { listValues } from './write-rules/chart.js';
 import { findValuesInFiles } from './write-rules/file-search.js';
 import { JavaProcess } from './write-rules/java-process.js';
+import { FIRST_POLICY_SEED, POLICY } from './write-rules/policy.js';
 import { Scenario } from './write-rules/scenario.js';
 
 const DEFAULT_SEED_COUNT = 12;
 const FIRST_SEED = readPositiveInteger('FIRST_SEED', 1);
 const SEED_COUNT = readPositiveInteger('SEED_COUNT', DEFAULT_SEED_COUNT);
+
+/** A run without FIRST_SEED and SEED_COUNT adds this many seeds with write rules. */
+const POLICY_SEED_COUNT = process.env.FIRST_SEED || process.env.SEED_COUNT ? 0 : 6;
 const SEEDS_PER_CLUSTER = 60;
 const CONCURRENT_SEED_COUNT = 12;
 
@@ -37,6 +41,7 @@ const REQUIRED_EVENTS = [
   'wipe',
   'write of another user',
   'text found in a store',
+  ...(POLICY_SEED_COUNT > 0 ? ['held rule_violation', 'overridden rule'] : []),
 ];
 
 function readPositiveInteger(name, defaultValue) {
@@ -115,7 +120,7 @@ async function runScenarios(scenarios, cluster) {
 
 async function runSeeds(seeds) {
   // The nodes restart before the optimizing compiler pays off.
-  const cluster = await TestCluster.start(['-XX:TieredStopAtLevel=1']);
+  const cluster = await TestCluster.start(['-XX:TieredStopAtLevel=1'], [], POLICY);
   const javaProcess = new JavaProcess();
   const scenarios = seeds.map((seed) => new Scenario(seed, cluster, javaProcess));
   try {
@@ -141,7 +146,10 @@ function formatFailure({ seed, violations, steps }) {
 }
 
 it(`keeps the write rules for ${SEED_COUNT} seeds from ${FIRST_SEED}`, async (context) => {
-  const seeds = Array.from({ length: SEED_COUNT }, (_, index) => FIRST_SEED + index);
+  const seeds = [
+    ...Array.from({ length: SEED_COUNT }, (_, index) => FIRST_SEED + index),
+    ...Array.from({ length: POLICY_SEED_COUNT }, (_, index) => FIRST_POLICY_SEED + index),
+  ];
   const reports = [];
   while (seeds.length > 0) {
     reports.push(...(await runSeeds(seeds.splice(0, SEEDS_PER_CLUSTER))));

@@ -8,8 +8,8 @@ export const VIEWPORT = { width: 1280, height: 800 };
 export const MARKUP = '<b>dose</b> & more';
 export let cluster, browser, page, errors, changes, dialog, deviceToken;
 
-export async function openConsole() {
-  cluster = await TestCluster.start();
+export async function openConsole(policy) {
+  cluster = await TestCluster.start([], [], policy);
   deviceToken = cluster.createToken({ sub: 'nurse-1', device: 'tablet-1' });
   await cluster.addMember('north', 'nurse-1');
   for (const patient of ['p1', 'p2', 'p3']) {

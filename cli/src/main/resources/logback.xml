@@ -8,6 +8,8 @@
   </appender>
   <logger name="io.epochsync" level="${EPOCHSYNC_LOG_LEVEL:-INFO}"/>
   <logger name="io.microraft" level="ERROR"/>
+  <!-- It logs the values that fail a format, and warns of annotations that start with x-. -->
+  <logger name="com.networknt" level="OFF"/>
   <root level="WARN">
     <appender-ref ref="console"/>
   </root>

@@ -82,8 +82,18 @@ export interface AwaitingWrite {
   readonly reason: string;
   /** Its arrival at the server, in RFC 3339 format. */
   readonly heldAt: string;
-  /** What its release would replace. Absent unless this client's user wrote it. */
-  readonly conflicts?: MutationResult['conflicts'];
+  /** Absent unless this client's user wrote it. */
+  readonly conflicts?: readonly AwaitingConflict[];
+}
+
+/** A rule that a held write violates, or else what its release would replace. */
+export interface AwaitingConflict {
+  readonly record: string;
+  readonly field?: string;
+  /** The name of the violated rule. */
+  readonly rule?: string;
+  /** The violated part of `rule`, such as `roles.update`, `fields` or `lockedWhen`. */
+  readonly check?: string;
 }
 
 /** The answer of the status call for one write. It is `unknown` if the server does not have the key. */

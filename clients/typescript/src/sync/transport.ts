@@ -8,6 +8,8 @@ import type { Page } from '../protocol/events.js';
 import type { Identity, TokenClaims } from '../protocol/identity.js';
 import { isPlainObject, parseObject } from '../protocol/json-text.js';
 import type { AwaitingWrite, MutationResult, WriteStatus } from '../protocol/mutation.js';
+import { parseWritePolicy } from '../protocol/write-policy.js';
+import type { WritePolicy } from '../protocol/write-policy.js';
 import { PAGES_MEDIA_TYPE, readPages } from '../protocol/page-reader.js';
 import { decodeResults, PushEncoder, PUSH_MEDIA_TYPE, RESULT_STATUSES } from '../protocol/push.js';
 import { decodeUtf8 } from '../protocol/utf8.js';
@@ -139,6 +141,10 @@ export class Transport {
   async listAwaitingWrites(baseUrl: string, patient: string): Promise<AwaitingWrite[]> {
     const path = `patients/${encodeURIComponent(patient)}/held`;
     return (await readObjects(this.send({ baseUrl, path }), 'held')) as unknown as AwaitingWrite[];
+  }
+
+  async readWritePolicy(baseUrl: string): Promise<WritePolicy> {
+    return parseWritePolicy(await readText(this.send({ baseUrl, path: 'policy' })));
   }
 
   async withdrawWrite(baseUrl: string, patient: string, key: string): Promise<void> {

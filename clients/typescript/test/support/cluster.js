@@ -2,7 +2,7 @@ import assert from 'node:assert/strict';
 import { spawn } from 'node:child_process';
 import { createHmac, randomUUID } from 'node:crypto';
 import { once } from 'node:events';
-import { readFileSync } from 'node:fs';
+import { readFileSync, writeFileSync } from 'node:fs';
 import { join } from 'node:path';
 import { createInterface } from 'node:readline';
 import { setTimeout as sleep } from 'node:timers/promises';
@@ -48,12 +48,16 @@ export async function startCommand(commandArguments) {
 
 /** A three-node `epochsync dev` cluster in a temporary directory. */
 export class TestCluster {
-  static async start(jvmOptions = [], corsOrigins = []) {
+  static async start(jvmOptions = [], corsOrigins = [], policy = undefined) {
     const cluster = Object.assign(new TestCluster(), {
       directory: createTemporaryDirectory(),
       jvmOptions,
       corsOrigins,
+      policyFile: policy && join(createTemporaryDirectory(), 'policy.json'),
     });
+    if (policy) {
+      writeFileSync(cluster.policyFile, JSON.stringify(policy));
+    }
     await cluster.#startNodes();
     return cluster;
   }
@@ -71,6 +75,7 @@ export class TestCluster {
       '--partitions=4',
       ...['-Xmx1g', ...this.jvmOptions].map((option) => `--jvm-option=${option}`),
       ...this.corsOrigins.map((origin) => `--cors-origin=${origin}`),
+      ...(this.policyFile ? [`--policy=${this.policyFile}`] : []),
       `--data-dir=${this.directory}`,
       '--base-port=0',
     ]);

@@ -1,6 +1,7 @@
 // The checks of a patient's chart. They compare each outcome with what its author's screen showed,
 // and use no version, history or dependency that a client sends. Every written value is unique.
 import { isDeepStrictEqual } from 'node:util';
+import { listViolatedChecks } from './policy.js';
 
 /**
  * @typedef {Record<string, Record<string, string>>} Records
@@ -8,6 +9,7 @@ import { isDeepStrictEqual } from 'node:util';
  *
  * @typedef {object} Write
  * @property {string} name
+ * @property {string} [role] its author's
  * @property {Operation[]} operations
  * @property {boolean} overwrites whether the author asked to replace unseen values
  * @property {Records} screen the form when it was saved
@@ -18,7 +20,7 @@ import { isDeepStrictEqual } from 'node:util';
  * @property {string} [outcome] `applied`, `held` or `discarded` while the server has the write
  *
  * @typedef {object} Approval what a reviewer saw and confirmed for one write
- * @property {{record: string, field?: string}[]} conflicts
+ * @property {{record: string, field?: string, check?: string}[]} conflicts
  * @property {string[]} values
  * @property {boolean} isCopy
  */
@@ -127,6 +129,13 @@ export class Chart {
         `${write.name} is applied without ${missing.name}`,
       );
     }
+    for (const check of listViolatedChecks(write, operations, this.computeRecords())) {
+      if (approval?.conflicts.some((conflict) => conflict.check === check)) {
+        this.report.countEvent('overridden rule');
+      } else {
+        this.report.addViolation('rules_hold', `${write.name} is applied, but violates ${check}`);
+      }
+    }
     for (const operation of write.overwrites ? [] : operations) {
       this.#checkReplacedValues(write, operation, approval);
     }
@@ -136,6 +145,12 @@ export class Chart {
 
   /** Checks that something which the author has not seen explains why `write` is not applied. */
   checkRefusedWrite(write, reason) {
+    if (reason === 'rule_violation') {
+      if (listViolatedChecks(write, write.operations, this.computeRecords()).length === 0) {
+        this.report.addViolation('no_needless_holds', `${write.name} violates no rule`);
+      }
+      return;
+    }
     const isExplained =
       this.excludePurged(write.operations).length < write.operations.length ||
       (write.isBaseSuspect && this.hasLostChanges) ||
@@ -154,7 +169,10 @@ export class Chart {
     const shown = write.screen[record] ?? {};
     const isConfirmed = (field) =>
       approval?.conflicts.some(
-        (conflict) => conflict.record === record && [undefined, field].includes(conflict.field),
+        (conflict) =>
+          !conflict.check &&
+          conflict.record === record &&
+          [undefined, field].includes(conflict.field),
       ) && [undefined, ...approval.values].includes(current[field]);
     for (const field of listWrittenFields(operation)) {
       const isSeen =

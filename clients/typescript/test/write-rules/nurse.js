@@ -1,5 +1,6 @@
 import { setTimeout as sleep } from 'node:timers/promises';
 import { applyOperations, Chart, FIELDS, listValues } from './chart.js';
+import { FIRST_POLICY_SEED, getRole, RULED_RECORD } from './policy.js';
 
 const MAX_FORM_COUNT = 2;
 const RECORD_WEIGHTS = { order: 5, plan: 2, vitals: 1 };
@@ -108,7 +109,11 @@ export class Nurse {
     const name = this.ward.createWriteName();
     const records = new Set(
       Array.from({ length: random.nextBoolean(25) ? 2 : 1 }, () =>
-        random.pickWeighted(RECORD_WEIGHTS),
+        random.pickWeighted(
+          this.ward.seed < FIRST_POLICY_SEED
+            ? RECORD_WEIGHTS
+            : { ...RECORD_WEIGHTS, [RULED_RECORD]: 5 },
+        ),
       ),
     );
     const operations = [...records].map((record) =>
@@ -172,6 +177,7 @@ export class Nurse {
       name,
       key,
       tablet,
+      role: getRole(tablet.owner.user),
       chart,
       operations,
       overwrites,

@@ -2,6 +2,7 @@ import { randomUUID } from 'node:crypto';
 import { waitUntil } from '../support/cluster.js';
 import { createTemporaryDirectory } from '../support/files.js';
 import { Chart, listWrittenValues } from './chart.js';
+import { getRole } from './policy.js';
 import { Random } from './random.js';
 import { Report } from './report.js';
 
@@ -43,7 +44,7 @@ export class Ward {
   }
 
   createToken({ user, device }) {
-    return this.cluster.createToken({ sub: user, device });
+    return this.cluster.createToken({ sub: user, device, roles: [getRole(user)] });
   }
 
   /** Returns the JSON of the response, whose status must be 200 or in `acceptedStatuses`. */

@@ -69,6 +69,12 @@ public final class DevCommand implements Callable<Integer> {
           "Create a cluster that waits for 'epochsync restore' of a backup with this data ID.")
   private @Nullable String restoreDataId;
 
+  @Option(
+      names = "--policy",
+      paramLabel = "FILE",
+      description = "File of write rules, which the nodes reload when it changes.")
+  private @Nullable Path policyFile;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     LocalClusterOptions options =
@@ -83,6 +89,8 @@ public final class DevCommand implements Callable<Integer> {
                 Map.of(
                     "cors",
                     Map.of("allowedOrigins", corsOrigins),
+                    "policy",
+                    LocalCluster.createPolicyConfig(policyFile),
                     "cluster",
                     restoreDataId == null ? Map.of() : Map.of("restoreDataId", restoreDataId)));
     PrintWriter output = spec.commandLine().getOut();

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.epochsync.server.auth.SharedSecret;
 import io.epochsync.server.config.ConfigLoader;
 import io.epochsync.server.config.NodeConfig;
+import io.epochsync.server.policy.PolicyFile;
 import io.epochsync.server.tls.TestAuthority;
 import java.io.IOException;
 import java.io.InputStream;
@@ -102,6 +103,18 @@ public final class LocalCluster implements AutoCloseable {
       throw error;
     }
     return cluster;
+  }
+
+  /**
+   * Returns the {@code policy} section of a node with {@code file}, or with no policy if it is
+   * null. An invalid file fails here, instead of in each node's log.
+   */
+  public static Map<String, String> createPolicyConfig(@Nullable Path file) {
+    if (file == null) {
+      return Map.of();
+    }
+    var _ = new PolicyFile(file);
+    return Map.of("file", file.toAbsolutePath().toString());
   }
 
   /** Deletes as much as possible of {@code directory}, whose cluster must have stopped. */

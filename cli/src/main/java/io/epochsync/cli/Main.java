@@ -43,6 +43,7 @@ public final class Main {
           DemoCommand.class,
           ServerCommand.class,
           TokenCommand.class,
+          PolicyCommand.class,
           AdminCommand.class,
           ExportCommand.class,
           BackupCommand.class,

@@ -5,6 +5,7 @@ import io.epochsync.server.auth.Permission;
 import io.epochsync.server.auth.SharedSecret;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -34,6 +35,13 @@ final class TokenCommand implements Runnable {
       description = "Device ID, for a tablet's token.")
   private @Nullable String device;
 
+  @Option(
+      names = "--roles",
+      split = ",",
+      paramLabel = "ROLE",
+      description = "Roles of a tablet's token, for the write rules.")
+  private String[] roles = {};
+
   @Option(names = "--admin", description = "Print an administrator's token.")
   private boolean isAdministrator;
 
@@ -57,6 +65,11 @@ final class TokenCommand implements Runnable {
       throw new ParameterException(
           spec.commandLine(), "Specify either --user and --device, or --admin");
     }
+    if (isAdministrator && roles.length > 0) {
+      throw new ParameterException(
+          spec.commandLine(),
+          "--roles cannot be combined with --admin, because no write rule applies to an administrator");
+    }
     warnOfUnknownScopes();
     String subject = user == null ? "administrator" : requireIdentifier("--user", user);
     SharedSecret secret = SharedSecret.read(directory.resolve(LocalCluster.SECRET_FILE));
@@ -64,7 +77,11 @@ final class TokenCommand implements Runnable {
     String token =
         device == null
             ? secret.createAdminToken(subject, scope, expiresAt)
-            : secret.createDeviceToken(subject, requireIdentifier("--device", device), expiresAt);
+            : secret.createDeviceToken(
+                subject,
+                requireIdentifier("--device", device),
+                Stream.of(roles).map(String::strip).toList(),
+                expiresAt);
     spec.commandLine().getOut().printf("%s%n", token).flush();
   }
 

@@ -23,6 +23,20 @@ import org.junit.jupiter.api.io.TempDir;
 /** The commands that start no cluster. */
 class MainTest {
   @Test
+  void policyIsCheckedWithoutAClusterAndBeforeOneStarts(@TempDir Path directory)
+      throws IOException {
+    assertThat(runCommand(0, "policy check", Path.of("../workloads/policies/fifty-rules.yaml")))
+        .contains("valid: version 1 in mode enforce, with 50 rules");
+    Path file = Files.writeString(directory.resolve("policy.yaml"), "version: 0\nrules: {}\n");
+    assertThat(runCommand(1, "policy check", file))
+        .startsWith(file + ":1: version is 0")
+        .contains(file + ":2: rules is {}")
+        .hasLineCount(2);
+    assertThat(runCommand(1, "dev --policy", file)).contains(file + ":1: version is 0");
+    assertThat(runCommand(1, "policy check", directory)).contains("Is a directory");
+  }
+
+  @Test
   void tokenIsAcceptedByTheClustersSecret(@TempDir Path directory) throws IOException {
     Path secretFile = directory.resolve(LocalCluster.SECRET_FILE);
     assertThat(runCommand(1, "token --admin --data-dir", directory))
@@ -40,14 +54,19 @@ class MainTest {
                 "sub",
                 "device",
                 "scope",
+                null,
                 Map.of(),
                 1,
                 1))) {
       Principal tablet =
           authenticator.authenticate(
               "Bearer "
-                  + runCommand(0, "token --user nurse --device tablet --data-dir", directory));
+                  + runCommand(
+                      0,
+                      "token --user nurse --device tablet --roles nurse,aide --data-dir",
+                      directory));
       assertThat(tablet.permissions()).containsExactly(Permission.DEVICE);
+      assertThat(tablet.roles().requireNames()).containsExactlyInAnyOrder("nurse", "aide");
       Principal reader =
           authenticator.authenticate(
               "Bearer " + runCommand(0, "token --admin --scope admin:read --data-dir", directory));

@@ -9,8 +9,10 @@ import io.epochsync.client.store.LocalWrite;
 import io.epochsync.client.store.Storage;
 import io.epochsync.client.store.StorageException;
 import io.epochsync.client.wire.AwaitingWrite;
+import io.epochsync.client.wire.PolicyDecoder;
 import io.epochsync.client.wire.RequestEncoder;
 import io.epochsync.client.wire.ResponseDecoder;
+import io.epochsync.client.wire.WritePolicy;
 import io.epochsync.protocol.Limits;
 import java.security.KeyStore;
 import java.time.Duration;
@@ -220,6 +222,17 @@ public final class SyncClient implements AutoCloseable {
                 null,
                 ResponseDecoder::decodeAwaitingWrites,
                 timeout));
+  }
+
+  /**
+   * Asks the server for its write rules. They are not stored. The future fails with {@link
+   * SyncException} after {@code timeout}.
+   */
+  public CompletableFuture<WritePolicy> fetchWritePolicy(Duration timeout) {
+    return callAsOwner(
+        () ->
+            engine.startCall(
+                RequestEncoder.POLICY_PATH, null, PolicyDecoder::decodePolicy, timeout));
   }
 
   /**

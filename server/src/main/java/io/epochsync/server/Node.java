@@ -164,6 +164,7 @@ public final class Node implements AutoCloseable {
         new ResourceMonitor((long) config.limits().minFreeDiskMegabytes() << 20, registry);
     startPeriodicChecks(monitor);
     Authenticator authenticator = addResource(new Authenticator(config.auth()));
+    PolicyReloader policy = addResource(new PolicyReloader(config.policy().file(), registry));
     TlsContexts tls = config.tls() == null ? null : addResource(new TlsContexts(config.tls()));
     addResource(NodeMetrics.registerMeters(registry, config.dataDirectory(), memory));
     if (tls != null) {
@@ -209,7 +210,8 @@ public final class Node implements AutoCloseable {
     addResource(new ClusterMetrics(registry, clusterNode, readiness));
     Gauge.builder("epochsync.warm.up.pending", () -> isWarmUpPending ? 1 : 0).register(registry);
     addResource(new WarmUp(clusterNode));
-    startHttpServer(clusterNode, authenticator, tls, (NettyEventLoop) runtime.getMainLoop());
+    startHttpServer(
+        clusterNode, authenticator, policy, tls, (NettyEventLoop) runtime.getMainLoop());
     addResource(
         () ->
             clusterNode
@@ -310,6 +312,7 @@ public final class Node implements AutoCloseable {
   private void startHttpServer(
       ClusterNode clusterNode,
       Authenticator authenticator,
+      PolicyReloader policy,
       @Nullable TlsContexts tls,
       NettyEventLoop loop)
       throws IOException {
@@ -323,6 +326,7 @@ public final class Node implements AutoCloseable {
             clusterNode::getAttachmentService,
             startFileServices(clusterNode),
             clusterNode::getClusterService,
+            policy::getPolicy,
             clusterNode::authorizeOperator,
             readiness,
             clusterNode::getClientUrls);

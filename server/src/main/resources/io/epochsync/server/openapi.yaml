@@ -22,6 +22,17 @@ paths:
           content:
             application/json: {schema: {$ref: "#/components/schemas/TeamRoutes"}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/policy:
+    get:
+      operationId: getWritePolicy
+      summary: Read the write rules that this node applies
+      security: [{token: ["device"]}, {token: ["admin:read"]}, {token: ["admin:cluster"]}, {token: ["review:TEAM"]}]
+      responses:
+        "200":
+          description: Success
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/WritePolicy"}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/push:
     post:
       operationId: pushMutations
@@ -1315,6 +1326,36 @@ components:
         version: {type: integer, format: int64, description: That of the last change. Only a review has it.}
         user: {$ref: "#/components/schemas/IdentityId"}
         changedAt: {$ref: "#/components/schemas/Time"}
+        rule: {type: string, description: The name of the write rule that the held write violates.}
+        check: {enum: [roles.create, roles.update, roles.delete, fields, lockedWhen, limit], description: The violated part of rule.}
+    WritePolicy:
+      type: object
+      required: [version, mode, tokenRoles, rules]
+      properties:
+        version: {type: integer, format: int64, description: 0 if the node has no policy.}
+        mode: {enum: [enforce, report]}
+        tokenRoles: {type: array, items: {type: string}, description: The roles in the caller's token.}
+        rules: {type: array, items: {$ref: "#/components/schemas/WriteRule"}}
+    WriteRule:
+      type: object
+      required: [name, recordPrefix]
+      properties:
+        name: {type: string}
+        recordPrefix: {type: string}
+        roles:
+          type: object
+          description: An absent action needs no role.
+          properties:
+            create: {type: array, items: {type: string}}
+            update: {type: array, items: {type: string}}
+            delete: {type: array, items: {type: string}}
+        fields: {type: object, additionalProperties: true, description: The JSON Schema of each field.}
+        lockedWhen:
+          type: object
+          required: [field, equals]
+          properties:
+            field: {type: string}
+            equals: {type: [string, number, boolean]}
     WriteQueries:
       type: object
       required: [writes]

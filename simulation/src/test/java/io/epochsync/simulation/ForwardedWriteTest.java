@@ -30,7 +30,7 @@ final class ForwardedWriteTest {
         scenario.administrator.setMembership("south", Scenario.NURSE.user(), true));
     scenario.importPatient("p1", "south", "north");
     scenario.scheduler.runFor(20_000);
-    assertThat(findLeader("north")).isNotEqualTo(findLeader("south"));
+    assertThat(scenario.findLeader("north")).isNotEqualTo(scenario.findLeader("south"));
     scenario
         .cluster
         .getNetwork()
@@ -45,7 +45,7 @@ final class ForwardedWriteTest {
 
   @Test
   void mirrorHasTheWriteAtItsAcknowledgement() {
-    SimulatedNode mirror = findLeader("north");
+    SimulatedNode mirror = scenario.findLeader("north");
     scenario.pullEvents(reader, mirror);
 
     for (int index = 0; index < WRITE_COUNT; index++) {
@@ -60,7 +60,7 @@ final class ForwardedWriteTest {
    */
   @Test
   void deliveryDoesNotWaitForAnEarlierOne() {
-    SimulatedNode home = findLeader("south");
+    SimulatedNode home = scenario.findLeader("south");
     long totalMicros = 0;
     for (int index = 0; index < WRITE_COUNT; index++) {
       CompletableFuture<?> first = pushRecord(home, "south");
@@ -75,7 +75,7 @@ final class ForwardedWriteTest {
   }
 
   private double measureWrites(String team) {
-    SimulatedNode leader = findLeader(team);
+    SimulatedNode leader = scenario.findLeader(team);
     long startMicros = scenario.scheduler.getTimeMicros();
     IntStream.range(0, WRITE_COUNT).forEach(_ -> scenario.awaitResult(pushRecord(leader, team)));
     return scenario.scheduler.getTimeMicros() - startMicros;
@@ -94,19 +94,5 @@ final class ForwardedWriteTest {
         .thenApply(
             results ->
                 assertThat(results.getFirst().status()).isEqualTo(MutationResult.Status.APPLIED));
-  }
-
-  private SimulatedNode findLeader(String team) {
-    String url =
-        scenario.awaitResult(scenario.cluster.listTeams(scenario.leader, Scenario.NURSE)).stream()
-            .filter(route -> route.team().equals(team))
-            .findFirst()
-            .orElseThrow()
-            .replicas()
-            .getFirst();
-    return scenario.cluster.getNodes().stream()
-        .filter(node -> node.getClientUrl().equals(url))
-        .findFirst()
-        .orElseThrow();
   }
 }

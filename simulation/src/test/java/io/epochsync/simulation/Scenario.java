@@ -87,6 +87,20 @@ final class Scenario {
     return cluster.getNodes().stream().filter(node -> urls.contains(node.getClientUrl())).toList();
   }
 
+  /** Returns the leader of the partition of {@code team}. */
+  SimulatedNode findLeader(String team) {
+    return cluster.getNodes().stream()
+        .filter(
+            node ->
+                node.listPartitionReplicas().stream()
+                    .anyMatch(
+                        replica ->
+                            replica.getGroup().isLeader()
+                                && replica.getState().findTeam(team) != null))
+        .findFirst()
+        .orElseThrow();
+  }
+
   void isolateNode(SimulatedNode node) {
     cluster.getNetwork().isolateMachines(List.of(node.getMachine()));
   }

@@ -41,6 +41,9 @@ final class Simulator {
   /** From this seed on, handoffs lack disk space. */
   static final long FIRST_LOW_DISK_SEED = 1_000_000_000;
 
+  /** From this seed on, the nodes also have write rules. */
+  static final long FIRST_POLICY_SEED = 2_000_000_000;
+
   private static final long FAULT_PHASE_MILLIS = 25_000;
   private static final long TIMEOUT_MILLIS = 180_000;
 
@@ -76,6 +79,9 @@ final class Simulator {
         "",
         scheduler -> {
           Simulator simulator = new Simulator(scheduler);
+          if (seed >= FIRST_POLICY_SEED) {
+            simulator.checkers.writes().getRules().enablePolicy();
+          }
           // The other seeds keep the paths that run while nobody exports.
           SimulatedBackup backup = seed % 4 == 3 ? new SimulatedBackup(simulator.cluster) : null;
           simulator.runFaultPhase(backup, seed >= FIRST_LOW_DISK_SEED);

@@ -60,7 +60,7 @@ class PlanTest {
   @Test
   void plansEveryBacklogWriteOfEveryShippedWorkload() throws IOException {
     try (Stream<Path> listing = Files.list(Path.of("../workloads"))) {
-      assertThat(listing)
+      assertThat(listing.filter(Files::isRegularFile))
           .isNotEmpty()
           .allSatisfy(
               file -> {

@@ -27,7 +27,7 @@ class WorkloadLoaderTest {
   @Test
   void parsesEveryShippedWorkload() throws IOException {
     try (Stream<Path> listing = Files.list(Path.of("../workloads"))) {
-      assertThat(listing)
+      assertThat(listing.filter(Files::isRegularFile))
           .isNotEmpty()
           .allSatisfy(
               file ->

@@ -31,7 +31,8 @@ final class HeldCommands extends AdminSubcommand {
     @Option(
         names = "--overwrite",
         paramLabel = "VERSION",
-        description = "As --reviewed, and overwrite the conflicting values.")
+        description =
+            "As --reviewed, and overwrite the conflicting values and override violated rules.")
     @Nullable Long overwrittenVersion;
 
     @Option(

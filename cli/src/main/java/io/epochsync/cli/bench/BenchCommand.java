@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -49,6 +50,13 @@ public final class BenchCommand implements Callable<Integer> {
       paramLabel = "KEY=YAML",
       description = "Replaces another key of the workload.")
   private Map<String, String> overrides = new TreeMap<>();
+
+  @Option(
+      names = "--roles",
+      split = ",",
+      paramLabel = "ROLE",
+      description = "Roles in each tablet's token, for servers with write rules.")
+  private List<String> roles = new ArrayList<>();
 
   @Option(names = "--report", paramLabel = "FILE", description = "Where to write the JSON report.")
   private @Nullable Path reportFile;
@@ -132,7 +140,7 @@ public final class BenchCommand implements Callable<Integer> {
           SaturationRun.runWorkload(
               workload,
               cluster,
-              new SecretTokenIssuer(cluster.getSecret()),
+              new SecretTokenIssuer(cluster.getSecret(), roles),
               outputDirectory,
               progressOutput);
       return violationCount == 0 ? 0 : 1;
@@ -148,7 +156,7 @@ public final class BenchCommand implements Callable<Integer> {
       return BenchmarkRun.runWorkload(
           workload,
           cluster,
-          new SecretTokenIssuer(cluster.getSecret()),
+          new SecretTokenIssuer(cluster.getSecret(), roles),
           GeneratorMesh.createSingle(),
           null,
           progressOutput);
@@ -165,7 +173,7 @@ public final class BenchCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           "the workload has faults, which cannot be applied to the cluster at --urls; pass --set faults=[] and apply them yourself");
     }
-    TokenIssuer tokens = new SecretTokenIssuer(SharedSecret.read(options.secretFile));
+    TokenIssuer tokens = new SecretTokenIssuer(SharedSecret.read(options.secretFile), roles);
     try (RemoteCluster cluster = new RemoteCluster(options.urls, options.authorityFile);
         GeneratorMesh mesh =
             options.generators == null

@@ -107,6 +107,12 @@ final class ManagedCluster implements TargetCluster, AutoCloseable {
         description = "The first of 200 ports. By default, free ones are chosen.")
     @Nullable Integer basePort;
 
+    @Option(
+        names = "--policy",
+        paramLabel = "FILE",
+        description = "Write rules of the servers. They must permit every write of the workload.")
+    @Nullable Path policyFile;
+
     long getServerMemoryBytes() {
       if (serverMemoryGibibytes == null) {
         long machineBytes =
@@ -144,6 +150,7 @@ final class ManagedCluster implements TargetCluster, AutoCloseable {
               + options.dataDirectory
               + " already holds a cluster; a run needs an empty one");
     }
+    Map<String, String> policyConfig = LocalCluster.createPolicyConfig(options.policyFile);
     Path directory =
         options.dataDirectory != null
             ? options.dataDirectory
@@ -185,6 +192,7 @@ final class ManagedCluster implements TargetCluster, AutoCloseable {
             node -> {
               Map<String, Object> overrides = new HashMap<>(proxyOverrides.apply(node));
               overrides.put("threads", Map.of("shards", options.shardCount));
+              overrides.put("policy", policyConfig);
               overrides.put("warmUp", !options.omitsWarmUp);
               return overrides;
             });

@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param reason why it is held, such as {@code access_revoked}
  * @param heldAt its arrival at the server, in RFC 3339 format
- * @param conflicts what its release would replace, or null unless this client's user wrote it
+ * @param conflicts the rules that it violates and what its release would replace, or null unless
+ *     this client's user wrote it
  */
 public record AwaitingWrite(
     String key,

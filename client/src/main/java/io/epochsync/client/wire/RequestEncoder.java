@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** Encodes the JSON bodies of a tablet's requests. Stateless. */
 public final class RequestEncoder {
   public static final String TEAMS_PATH = "/v1/teams";
+  public static final String POLICY_PATH = "/v1/policy";
   public static final String PUSH_PATH = "/v1/push";
   public static final String STATUS_PATH = "/v1/writes/status";
   public static final String PEER_PATH_PREFIX = "/health/peer?url=";

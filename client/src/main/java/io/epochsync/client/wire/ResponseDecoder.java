@@ -25,9 +25,9 @@ import org.jspecify.annotations.Nullable;
  * Stateless.
  */
 public final class ResponseDecoder {
-  private static final JsonFactory JSON = new JsonFactory();
+  static final JsonFactory JSON = new JsonFactory();
 
-  private interface ElementReader<T> {
+  interface ElementReader<T> {
     T read(JsonParser parser) throws IOException;
   }
 
@@ -226,14 +226,18 @@ public final class ResponseDecoder {
     requireToken(parser, JsonToken.START_OBJECT);
     String record = null;
     String field = null;
+    String rule = null;
+    String check = null;
     for (String name = nextMember(parser); name != null; name = nextMember(parser)) {
       switch (name) {
         case "record" -> record = readString(parser);
         case "field" -> field = readString(parser);
+        case "rule" -> rule = readString(parser);
+        case "check" -> check = readString(parser);
         default -> parser.skipChildren();
       }
     }
-    return new MutationResult.Conflict(requireMember(record, "record"), field);
+    return new MutationResult.Conflict(requireMember(record, "record"), field, rule, check);
   }
 
   private static TeamRoute readTeam(JsonParser parser) throws IOException {
@@ -251,7 +255,7 @@ public final class ResponseDecoder {
   }
 
   /** Advances to the next value other than JSON null and returns its name, or null at the end. */
-  private static @Nullable String nextMember(JsonParser parser) throws IOException {
+  static @Nullable String nextMember(JsonParser parser) throws IOException {
     String name = parser.nextFieldName();
     while (name != null && parser.nextToken() == JsonToken.VALUE_NULL) {
       name = parser.nextFieldName();
@@ -259,7 +263,7 @@ public final class ResponseDecoder {
     return name;
   }
 
-  private static <T> List<T> readArray(JsonParser parser, ElementReader<T> elementReader)
+  static <T> List<T> readArray(JsonParser parser, ElementReader<T> elementReader)
       throws IOException {
     requireToken(parser, JsonToken.START_ARRAY);
     List<T> elements = new ArrayList<>();
@@ -269,19 +273,19 @@ public final class ResponseDecoder {
     return elements;
   }
 
-  private static String readString(JsonParser parser) throws IOException {
+  static String readString(JsonParser parser) throws IOException {
     requireToken(parser, JsonToken.VALUE_STRING);
     return parser.getText();
   }
 
-  private static void requireToken(JsonParser parser, JsonToken expected) {
+  static void requireToken(JsonParser parser, JsonToken expected) {
     if (parser.currentToken() != expected) {
       throw new MalformedDataException(
           "response has token " + parser.currentToken() + ", expected " + expected);
     }
   }
 
-  private static <T> T requireMember(@Nullable T value, String name) {
+  static <T> T requireMember(@Nullable T value, String name) {
     if (value == null) {
       throw new MalformedDataException(
           "response member \"" + name + "\" is missing or has an unknown value");

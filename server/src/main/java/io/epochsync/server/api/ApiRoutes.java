@@ -26,7 +26,8 @@ public final class ApiRoutes {
     List<Route> accessRoutes = new AccessRoutes(services.admin()).getRoutes();
     HeldRoutes heldRoutes = new HeldRoutes(services.heldWrites());
     return Stream.of(
-            new SyncRoutes(services.sync(), registry, workers, connectionLimit).getRoutes(),
+            new SyncRoutes(services.sync(), services.policy(), registry, workers, connectionLimit)
+                .getRoutes(),
             accessRoutes,
             List.of(
                 Batch.createRoute(

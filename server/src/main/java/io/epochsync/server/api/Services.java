@@ -10,6 +10,7 @@ import io.epochsync.cluster.api.SyncService;
 import io.epochsync.cluster.runtime.Readiness;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.server.files.FileServices;
+import io.epochsync.server.policy.WritePolicy;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -32,6 +33,7 @@ public record Services(
     Supplier<AttachmentService> attachments,
     @Nullable FileServices files,
     Supplier<ClusterService> cluster,
+    Supplier<WritePolicy> policy,
     OperatorCheck operatorCheck,
     Supplier<Readiness> readiness,
     Supplier<List<String>> nodeUrls) {

@@ -22,12 +22,15 @@ import io.epochsync.server.json.Documents;
 import io.epochsync.server.json.Parameters;
 import io.epochsync.server.json.Push;
 import io.epochsync.server.json.PushFormat;
+import io.epochsync.server.policy.WritePolicy;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
@@ -40,6 +43,7 @@ final class SyncRoutes {
   private static final Pattern CLIENT_NAME = Pattern.compile("[ -~]{1,64}");
 
   private final Supplier<SyncService> service;
+  private final Supplier<WritePolicy> policy;
   private final Executor workers;
   private final ConnectionLimit connectionLimit;
   private final Map<MutationResult.Status, Counter> mutationCounters =
@@ -47,10 +51,12 @@ final class SyncRoutes {
 
   SyncRoutes(
       Supplier<SyncService> service,
+      Supplier<WritePolicy> policy,
       MeterRegistry registry,
       Executor workers,
       ConnectionLimit connectionLimit) {
     this.connectionLimit = connectionLimit;
+    this.policy = policy;
     this.workers = workers;
     this.service = service;
     for (MutationResult.Status status : MutationResult.Status.values()) {
@@ -66,7 +72,34 @@ final class SyncRoutes {
         Route.create("POST /v1/writes/status", this::readWriteStatuses, Permission.DEVICE),
         Route.createGated("POST /v1/teams/{team}/pull", this::pullPages, Permission.DEVICE)
             .withOptions(Route.Option.ACCEPTS_EXPIRED_TOKEN),
-        Route.create("GET /v1/teams", this::listTeams, Permission.DEVICE));
+        Route.create("GET /v1/teams", this::listTeams, Permission.DEVICE),
+        Route.create(
+            "GET /v1/policy",
+            this::readPolicy,
+            Permission.DEVICE,
+            Permission.READ,
+            Permission.CLUSTER,
+            Permission.REVIEW));
+  }
+
+  private CompletableFuture<Response> readPolicy(Request request) {
+    Set<String> roles = requireRoles(request);
+    return CompletableFuture.completedFuture(
+        Response.createJson(() -> policy.get().encodeDocument(roles)));
+  }
+
+  private static Set<String> requireRoles(Request request) {
+    return Objects.requireNonNull(request.principal()).roles().requireNames();
+  }
+
+  /** Runs on the thread that has parsed {@code push}, which must not be a state thread. */
+  private Push attachGuards(Request request, Push push) {
+    WritePolicy current = policy.get();
+    if (!current.hasRules() || request.findAdministrator() != null) {
+      return push;
+    }
+    Set<String> roles = requireRoles(request);
+    return push.mapMutations(mutation -> current.attachGuards(mutation, roles));
   }
 
   private CompletableFuture<Response> listTeams(Request request) {
@@ -83,6 +116,7 @@ final class SyncRoutes {
     }
     return getFormat(request)
         .parseIfShort(request.body(), WriteCost.MAX_LIVE_MUTATIONS)
+        .map(push -> attachGuards(request, push))
         .filter(push -> !WriteCost.of(push.mutations()).isBulk())
         .map(push -> executePush(request, push, deadline))
         .orElseGet(() -> pushInBulk(request, deadline));
@@ -102,7 +136,11 @@ final class SyncRoutes {
             deadline,
             queued ->
                 CompletableFuture.supplyAsync(
-                    () -> executePush(request, getFormat(request).parse(request.body()), queued),
+                    () ->
+                        executePush(
+                            request,
+                            attachGuards(request, getFormat(request).parse(request.body())),
+                            queued),
                     workers))
         .thenCompose(response -> response);
   }

@@ -160,7 +160,18 @@ public final class Authenticator implements AutoCloseable {
         new Caller(
             user, device, permissions.contains(Permission.WRITE), readTimeMillis(payload, "exp"));
     return new Principal(
-        caller, Collections.unmodifiableSet(permissions), List.copyOf(reviewTeams), keySetVersion);
+        caller,
+        Collections.unmodifiableSet(permissions),
+        List.copyOf(reviewTeams),
+        device.isEmpty() ? DeviceRoles.NONE : readDeviceRoles(claims),
+        keySetVersion);
+  }
+
+  private DeviceRoles readDeviceRoles(JWTClaimsSet claims) {
+    String claim = config.deviceRoleClaim();
+    return claim == null
+        ? DeviceRoles.NONE
+        : DeviceRoles.of(claim, RoleMapping.findRoles(claims, claim));
   }
 
   /** Saturates, unlike {@link JWTClaimsSet}, whose conversion to milliseconds overflows. */

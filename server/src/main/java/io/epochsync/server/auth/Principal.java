@@ -13,7 +13,11 @@ import org.jspecify.annotations.Nullable;
  * @param keySetVersion the {@link VerificationKeys#getVersion} under which it was verified
  */
 public record Principal(
-    Caller caller, Set<Permission> permissions, List<String> reviewTeams, long keySetVersion) {
+    Caller caller,
+    Set<Permission> permissions,
+    List<String> reviewTeams,
+    DeviceRoles roles,
+    long keySetVersion) {
   /** Returns null if {@code permission} covers all teams. */
   public @Nullable Reviewer findReviewer(Permission permission) {
     return permissions.contains(permission) ? null : new Reviewer(caller.user(), reviewTeams);

@@ -6,6 +6,7 @@ import io.epochsync.server.config.NodeConfig;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Translates the roles in a token into scopes. Immutable. */
@@ -27,18 +28,28 @@ final class RoleMapping {
   }
 
   List<String> readScopes(JWTClaimsSet claims) {
-    List<String> roles =
-        switch (findClaim(claims.getClaims(), claim)) {
-          case null -> List.of();
-          case String text -> List.of(text.split(" ", -1));
-          case List<?> values -> values.stream().map(String.class::cast).toList();
-          default ->
-              throw Authenticator.createRefusal(
-                  "the token's " + claim + " must be a string or an array");
-        };
+    List<String> roles = findRoles(claims, claim);
+    if (roles == null) {
+      throw Authenticator.createRefusal(describeMalformedClaim(claim));
+    }
     return scopesByRole.isEmpty()
         ? roles
         : roles.stream().flatMap(role -> listScopes(role).stream()).toList();
+  }
+
+  /** Returns the values of the claim at {@code path}, or null if it is malformed. */
+  static @Nullable List<String> findRoles(JWTClaimsSet claims, String path) {
+    return switch (findClaim(claims.getClaims(), path)) {
+      case null -> List.of();
+      case String text -> Stream.of(text.split(" ", -1)).filter(role -> !role.isEmpty()).toList();
+      case List<?> values when values.stream().allMatch(String.class::isInstance) ->
+          values.stream().map(String.class::cast).toList();
+      default -> null;
+    };
+  }
+
+  static String describeMalformedClaim(String path) {
+    return "the token's " + path + " must be a string or an array of strings";
   }
 
   private List<String> listScopes(String role) {

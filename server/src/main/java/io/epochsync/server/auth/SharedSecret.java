@@ -7,6 +7,7 @@ import com.nimbusds.jose.crypto.MACSigner;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
 import io.epochsync.server.config.ConfigException;
+import io.epochsync.server.config.NodeConfig;
 import io.epochsync.server.config.SecretFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -14,6 +15,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Instant;
 import java.util.HexFormat;
+import java.util.List;
 import javax.crypto.SecretKey;
 import javax.crypto.spec.SecretKeySpec;
 
@@ -70,21 +72,30 @@ public final class SharedSecret {
   }
 
   public String createDeviceToken(String user, String device, Instant expiresAt) {
-    return signToken(user, "device", device, expiresAt);
+    return createDeviceToken(user, device, List.of(), expiresAt);
+  }
+
+  public String createDeviceToken(
+      String user, String device, List<String> roles, Instant expiresAt) {
+    return signToken(
+        user,
+        new JWTClaimsSet.Builder()
+            .claim("device", device)
+            .claim(NodeConfig.Auth.DEFAULT_DEVICE_ROLE_CLAIM, roles.isEmpty() ? null : roles),
+        expiresAt);
   }
 
   /** Returns a token whose {@code scope} is a list of scopes separated by spaces. */
   public String createAdminToken(String user, String scope, Instant expiresAt) {
-    return signToken(user, "scope", scope, expiresAt);
+    return signToken(user, new JWTClaimsSet.Builder().claim("scope", scope), expiresAt);
   }
 
-  private String signToken(String user, String claimName, String claimValue, Instant expiresAt) {
+  private String signToken(String user, JWTClaimsSet.Builder builder, Instant expiresAt) {
     JWTClaimsSet claims =
-        new JWTClaimsSet.Builder()
+        builder
             .audience("epochsync")
             .subject(user)
             .claim("exp", expiresAt.getEpochSecond())
-            .claim(claimName, claimValue)
             .build();
     SignedJWT token = new SignedJWT(new JWSHeader(JWSAlgorithm.HS256), claims);
     try {

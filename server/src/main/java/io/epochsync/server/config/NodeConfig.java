@@ -35,6 +35,7 @@ public record NodeConfig(
     Peer peer,
     Cluster cluster,
     Auth auth,
+    Policy policy,
     @Nullable Tls tls,
     Cors cors,
     Limits limits,
@@ -47,6 +48,10 @@ public record NodeConfig(
     requirePresent("dataDirectory", dataDirectory);
     requirePresent("client", client);
     requirePresent("peer", peer);
+    if (policy.file() != null && auth.deviceRoleClaim() == null) {
+      throw new ConfigException(
+          "auth.deviceRoleClaim is required with policy.file and auth.jwksUrl; name the claim with the roles of a tablet's user");
+    }
     if (tls == null) {
       requireLoopback("client.listen", client.listen());
       requireLoopback("peer.listen", peer.listen());
@@ -193,9 +198,13 @@ public record NodeConfig(
       String userClaim,
       String deviceClaim,
       String roleClaim,
+      @Nullable String deviceRoleClaim,
       Map<String, List<String>> roles,
       int jwksRefreshSeconds,
       int cachedTokenCount) {
+    /** Only a shared secret has this default. With a JWKS, users may be able to edit the claim. */
+    public static final String DEFAULT_DEVICE_ROLE_CLAIM = "roles";
+
     public Auth {
       if ((secretFile == null) == (jwksUrl == null)) {
         throw new ConfigException("exactly one of auth.secretFile and auth.jwksUrl must be set");
@@ -207,6 +216,9 @@ public record NodeConfig(
             "auth.roleClaim is required with auth.jwksUrl; name a claim whose values a user cannot request, as docs/identity.md shows");
       }
       roleClaim = Objects.requireNonNullElse(roleClaim, "scope");
+      if (deviceRoleClaim == null && jwksUrl == null) {
+        deviceRoleClaim = DEFAULT_DEVICE_ROLE_CLAIM;
+      }
       roles.forEach((role, scopes) -> requirePresent("auth.roles." + role, scopes));
       requireAtLeast("auth.cachedTokenCount", cachedTokenCount, 1);
       requireRange("auth.jwksRefreshSeconds", jwksRefreshSeconds, 1, 86_400);
@@ -224,6 +236,9 @@ public record NodeConfig(
       }
     }
   }
+
+  /** {@code file} has the write rules. Without it, there are none. */
+  public record Policy(@Nullable Path file) {}
 
   /**
    * PEM files for TLS. Peers must present a certificate signed by {@code authorityFile}.

@@ -11,6 +11,7 @@ import io.epochsync.protocol.PullRequest;
 import io.epochsync.protocol.TeamRoute;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
@@ -44,6 +45,12 @@ public final class Documents {
     } catch (JsonProcessingException error) {
       throw new UncheckedIOException(error);
     }
+  }
+
+  /** Returns the JSON text with which a write stores the string {@code text}. */
+  public static String formatStoredString(String text) {
+    return new String(
+        new JsonOutput(text.length() + 2).writeString(text).toByteArray(), StandardCharsets.UTF_8);
   }
 
   /** Returns an RFC 3339 time in UTC with milliseconds. */

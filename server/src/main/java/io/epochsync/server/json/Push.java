@@ -6,6 +6,7 @@ import io.epochsync.protocol.MutationResult;
 import io.epochsync.protocol.ScratchArray;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +31,14 @@ public record Push(List<Entry> entries, List<Mutation> mutations) {
 
   /** A mutation's key and, if the parser refused the mutation, its result. */
   public record Entry(String key, @Nullable MutationResult rejection) {}
+
+  /**
+   * Returns this push with {@code mapper}'s result for each valid mutation. The limit on the names
+   * of a push applies to those results.
+   */
+  public Push mapMutations(UnaryOperator<Mutation> mapper) {
+    return PushBuilder.mapMutations(this, mapper);
+  }
 
   /** Returns the result of each entry, given one for each element of {@link #mutations}. */
   public List<MutationResult> addRejections(List<MutationResult> results) {

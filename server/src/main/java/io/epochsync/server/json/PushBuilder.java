@@ -11,8 +11,10 @@ import io.epochsync.protocol.MutationResult;
 import io.epochsync.protocol.Operation;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Iterator;
 import java.util.List;
 import java.util.TreeSet;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -88,6 +90,29 @@ final class PushBuilder {
       rejectInvalid(mutation.key(), fault);
       return;
     }
+    addValidMutation(
+        mutation.createPatient() && mutation.baseVersion() == 0
+            ? mutation.withBaseVersion(Mutation.UNSEEN_PATIENT)
+            : mutation);
+  }
+
+  /** See {@link Push#mapMutations}. */
+  static Push mapMutations(Push source, UnaryOperator<Mutation> mapper) {
+    PushBuilder builder = new PushBuilder(new InputCheck());
+    Iterator<Mutation> mutations = source.mutations().iterator();
+    for (Push.Entry entry : source.entries()) {
+      if (entry.rejection() != null) {
+        builder.push.entries().add(entry);
+      } else {
+        Mutation mutation = mutations.next();
+        builder.addValidMutation(
+            builder.nameCount < MAX_NAME_COUNT ? mapper.apply(mutation) : mutation);
+      }
+    }
+    return builder.push;
+  }
+
+  private void addValidMutation(Mutation mutation) {
     if (nameCount >= MAX_NAME_COUNT) {
       rejectMutation(
           mutation.key(),
@@ -95,17 +120,13 @@ final class PushBuilder {
               MutationResult.Reason.UNAVAILABLE,
               "the earlier mutations of the push have "
                   + nameCount
-                  + " names in after and their policies, and the limit is "
+                  + " names in after, their policies and their guards, and the limit is "
                   + MAX_NAME_COUNT));
       return;
     }
     nameCount += mutation.countNames();
     push.entries().add(new Push.Entry(mutation.key(), null));
-    push.mutations()
-        .add(
-            mutation.createPatient() && mutation.baseVersion() == 0
-                ? mutation.withBaseVersion(Mutation.UNSEEN_PATIENT)
-                : mutation);
+    push.mutations().add(mutation);
   }
 
   void rejectInvalid(String key, String detail) {

@@ -18,6 +18,7 @@ auth:
   roles: {}
   jwksRefreshSeconds: 300
   cachedTokenCount: 100000
+policy: {}
 cors:
   allowedOrigins: []
 limits:

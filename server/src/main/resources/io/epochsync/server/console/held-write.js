@@ -7,7 +7,8 @@ import { MAX_LISTING_LIMIT, readListing } from './listing.js';
  * @typedef {{op: 'create' | 'update' | 'delete', record: string, set?: Fields, unset?: string[]}} Operation
  * @typedef {{key: string, user: string, device: string, reason: string, heldAt: string}} Origin
  * @typedef {Origin & {patient: string, status: 'held' | 'discarded', admissionTeam?: string}} HeldWrite
- * @typedef {{record: string, field?: string, version: number, user?: string, changedAt?: string}} Conflict
+ * @typedef {{record: string, field?: string, version: number, user?: string, changedAt?: string,
+ *   rule?: string, check?: string}} Conflict
  * @typedef {Origin & {operations: Operation[], missingDependencies: string[],
  *   action: 'release' | 'copy', conflicts: Conflict[],
  *   overwrites: {record: string, field?: string}[]}} GroupWrite

@@ -16,6 +16,7 @@ const REASONS = {
   access_revoked: ['Access lost', 'Its author had lost access to the patient when it arrived.'],
   device_revoked: ['Device revoked', 'It came from a revoked device.'],
   conflict: ['Conflict', 'It would have replaced a value that its author had not seen.'],
+  rule_violation: ['Rule violation', 'It violated a write rule when it arrived.'],
   depends_on_held: ['Dependent write', 'It builds on a write that was not in the chart.'],
   base_lost: [
     'Base lost',
@@ -48,6 +49,15 @@ const DECISIONS = {
     'Copied',
     "It was applied under the reviewer's name. This original stays readable until it is purged.",
   ],
+};
+/** @type {Record<string, string>} */
+const CHECK_EXPLANATIONS = {
+  'roles.create': 'its author had no role that may create this record',
+  'roles.update': 'its author had no role that may change this record',
+  'roles.delete': 'its author had no role that may delete this record',
+  fields: 'the written value is not permitted in this field',
+  lockedWhen: 'this value locks the record',
+  limit: 'the write is too large to be checked, so any part of it may violate a rule',
 };
 const OPERATION_VERBS = { create: 'Writes', update: 'Changes', delete: 'Deletes' };
 
@@ -116,11 +126,17 @@ function renderRecord({ record, current, result }, { group, version }) {
   ]);
   /** @param {string} [field] absent for the whole record */
   const renderConflicts = (field) => {
-    const texts = conflicts
-      .filter((conflict) => conflict.field === field)
-      .map((conflict) => describeLastChange(conflict, version));
-    return [...new Set(texts)].map(
-      (text) => html`<p class="last-change">${renderBadge('error', 'conflict')} ${text}</p>`,
+    const labelsByText = new Map(
+      conflicts
+        .filter((conflict) => conflict.field === field)
+        .map((conflict) =>
+          conflict.rule
+            ? [describeViolation(conflict, version), 'violation']
+            : [describeLastChange(conflict, version), 'conflict'],
+        ),
+    );
+    return [...labelsByText].map(
+      ([text, label]) => html`<p class="last-change">${renderBadge('error', label)} ${text}</p>`,
     );
   };
   const renderRow = (/** @type {string} */ name) => {
@@ -163,6 +179,19 @@ function describeLastChange({ version, user, changedAt }, patientVersion) {
   return user
     ? `Last changed by ${user}, ${formatTime(changedAt)}`
     : `Last changed in version ${version}, whose author and time are not recorded`;
+}
+
+/**
+ * @param {Conflict} violation
+ * @param {number} patientVersion
+ */
+function describeViolation(violation, patientVersion) {
+  const { rule, check = '', version } = violation;
+  const text = `Rule ${rule}: ${CHECK_EXPLANATIONS[check] ?? check}.`;
+  if (version > patientVersion) {
+    return `${text} An earlier write of this group sets it.`;
+  }
+  return version > 0 ? `${text} ${describeLastChange(violation, patientVersion)}` : text;
 }
 
 /** @param {Origin & {operations: Operation[]}} write */

@@ -381,9 +381,16 @@ export function listRisks(review) {
       `This replaces values that the author had not seen: ${[...new Set(overwritten)].join(', ')}.`,
     );
   }
-  if (hasConflicts(review)) {
+  const conflicts = review.group.flatMap((write) => write.conflicts);
+  if (conflicts.some(({ rule }) => !rule)) {
     risks.unshift(
       'This overwrites each change marked as a conflict, which the author had not seen.',
+    );
+  }
+  const rules = new Set(conflicts.flatMap(({ rule }) => rule ?? []));
+  if (rules.size > 0) {
+    risks.unshift(
+      `This overrides ${formatCount(rules.size, 'write rule')}: ${[...rules].join(', ')}.`,
     );
   }
   if (needsCopy(review)) {

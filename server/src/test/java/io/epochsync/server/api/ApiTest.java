@@ -64,6 +64,7 @@ class ApiTest {
             Assertions::fail,
             null,
             Assertions::fail,
+            Assertions::fail,
             (_, _, _) -> Assertions.fail(),
             Assertions::fail,
             Assertions::fail);

@@ -9,6 +9,7 @@ import io.epochsync.cluster.api.AdminService;
 import io.epochsync.cluster.api.Caller;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ErrorCode;
+import io.epochsync.server.auth.DeviceRoles;
 import io.epochsync.server.auth.Permission;
 import io.epochsync.server.auth.Principal;
 import io.epochsync.server.http.Request;
@@ -118,6 +119,7 @@ class BatchTest {
                 new Caller("admin", "", false, Long.MAX_VALUE),
                 Set.of(Permission.ACCESS),
                 List.of(),
+                DeviceRoles.NONE,
                 0),
             "",
             "",

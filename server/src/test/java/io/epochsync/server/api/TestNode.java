@@ -48,6 +48,7 @@ final class TestNode implements AutoCloseable {
   private final Map<String, Object> fileSettings = new HashMap<>(Map.of("location", "files"));
   private final SharedSecret secret;
   private final Path directory;
+  private final Map<String, String> policySettings;
   private final String clientAddress;
   private final String peerAddress;
   private NodeConfig config;
@@ -59,8 +60,14 @@ final class TestNode implements AutoCloseable {
 
   /** {@code fileSettings} override those of the section {@code files}. */
   TestNode(Path directory, Map<String, Object> fileSettings) throws Exception {
+    this(directory, fileSettings, Map.of());
+  }
+
+  TestNode(Path directory, Map<String, Object> fileSettings, Map<String, String> policySettings)
+      throws Exception {
     Files.createDirectories(directory.resolve("files"));
     this.fileSettings.putAll(fileSettings);
+    this.policySettings = policySettings;
     clientAddress = reserveAddress();
     peerAddress = reserveAddress();
     this.directory = directory;
@@ -104,6 +111,8 @@ final class TestNode implements AutoCloseable {
                 Map.of("listen", peerAddress),
                 "files",
                 fileSettings,
+                "policy",
+                policySettings,
                 "cluster",
                 cluster));
     node = Node.start(config, true);

@@ -261,6 +261,7 @@ class AuthenticatorTest {
             "sub",
             "device",
             "scope",
+            null,
             Map.of(),
             refreshSeconds,
             100));

@@ -101,6 +101,12 @@ final class PushChecker {
     } else {
       require(isHoldJustified(), "I6: a write is held without cause");
       countEventIf(isAdmission(), "held admissions");
+      listViolations()
+          .forEach(
+              violation ->
+                  countEventIf(
+                      result.reason() == Reason.RULE_VIOLATION,
+                      "violations of " + violation.check()));
       countEventIf(
           result.reason() == Reason.CONFLICT
               && conflicts.stream().allMatch(conflict -> conflict.field() == null),
@@ -126,6 +132,7 @@ final class PushChecker {
         unappliedDependencies.isEmpty(),
         "I13: a write is applied without one that it was built on");
     require(listRecordFaults().isEmpty(), "I6: a write is applied to a deleted or missing record");
+    require(listViolations().isEmpty(), "a write is applied although it violates a rule");
 
     require(
         !mutation.holdOnConflict() || conflicts.isEmpty(),
@@ -172,6 +179,7 @@ final class PushChecker {
       case RECORD_DELETED, RECORD_NOT_FOUND -> listRecordFaults().contains(result.reason());
       case RECORD_PURGED ->
           !result.purgedRecords().isEmpty() && result.purgedRecords().size() < operations.size();
+      case RULE_VIOLATION -> !listViolations().isEmpty();
       case KEY_EXPIRED -> !writes.isClientLibrary(write.author) && mayFollowForgottenKey();
       default -> false;
     };
@@ -219,6 +227,18 @@ final class PushChecker {
     return operations.stream()
         .map(operation -> getRecord(operation).findFault(operation, view))
         .filter(Objects::nonNull)
+        .toList();
+  }
+
+  private List<Conflict> listViolations() {
+    return operations.stream()
+        .flatMap(
+            operation ->
+                writes
+                    .getRules()
+                    .findViolations(write.author, operation, getRecord(operation))
+                    .keySet()
+                    .stream())
         .toList();
   }
 

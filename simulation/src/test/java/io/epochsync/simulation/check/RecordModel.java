@@ -132,7 +132,7 @@ record RecordModel(List<Revision> revisions) {
         .findFirst();
   }
 
-  private Field getField(String name) {
+  Field getField(String name) {
     return streamWrites(name)
         .findFirst()
         .map(write -> listFields(write.operation).get(name))

@@ -119,6 +119,12 @@ final class ReleaseChecker {
         checkers
             .statistics()
             .countEvent(release.overwritesConflicts() ? "refused overwrites" : "refused releases");
+        if (write.getReason() != MutationResult.Reason.RULE_VIOLATION
+            && refusal.conflicts().getFirst().rule() != null) {
+          checkers
+              .statistics()
+              .countEvent("releases refused for a violation of a write with another reason");
+        }
       }
     }
     hasCause |=

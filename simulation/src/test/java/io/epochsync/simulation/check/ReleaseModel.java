@@ -44,6 +44,8 @@ final class ReleaseModel {
           revisionsByRecord.computeIfAbsent(
               operation.record(),
               record -> new ArrayList<>(history.getRecord(record, version).revisions()));
+      conflicts.putAll(
+          writes.getRules().findViolations(write.author, operation, new RecordModel(revisions)));
       conflicts.putAll(new RecordModel(revisions).findConflicts(operation, view, true));
       revisions.addFirst(new Revision(plannedVersion, write.author, operation));
     }

@@ -26,6 +26,7 @@ public final class WriteChecker {
   private final Scheduler scheduler;
   private final Violations violations;
   private final AccessHistory access;
+  private final RuleModel rules = new RuleModel();
   private final Map<String, WriteTrace> writesByKey = new HashMap<>();
   private final Map<String, PatientHistory> patients = new TreeMap<>();
   private final Set<Author> clientLibraries = new HashSet<>();
@@ -52,6 +53,10 @@ public final class WriteChecker {
     if (patients.putIfAbsent(patient, new PatientHistory(records)) != null) {
       getHistory(patient).laterImport = records.decode();
     }
+  }
+
+  public RuleModel getRules() {
+    return rules;
   }
 
   /** Keys must be unique across patients. */

@@ -172,8 +172,9 @@ public final class SimulatedCluster {
     if (checkers.isEnabled()) {
       mutations.forEach(mutation -> checkers.writes().recordPush(author, mutation));
     }
+    List<Mutation> guarded = checkers.writes().getRules().attachGuards(author, mutations);
     return checkStatuses(
-        callNode(node, _ -> submitPush(node, createCaller(author), mutations, isAbandoned)),
+        callNode(node, _ -> submitPush(node, createCaller(author), guarded, isAbandoned)),
         mutations.stream().map(SimulatedCluster::createQuery).toList(),
         result -> new WriteStatus(result, result.purgedRecords()));
   }
