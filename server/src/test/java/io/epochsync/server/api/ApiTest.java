@@ -335,10 +335,11 @@ class ApiTest {
             .matcher(references)
             .results()
             .map(MatchResult::group)
-            // These exist only with TLS, and only after a garbage collection.
+            // These exist only with TLS, after a garbage collection, or as in WriteRuleApiTest.
             .filter(
                 name ->
-                    !name.startsWith("epochsync_certificate") && !name.startsWith("jvm_gc_pause"))
+                    !name.matches(
+                        "(epochsync_certificate|jvm_gc_pause|epochsync_rule_violations).*"))
             .toList();
     Conditions.waitUntil(
         "the held writes are counted",
