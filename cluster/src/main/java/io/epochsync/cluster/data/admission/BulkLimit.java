@@ -1,12 +1,12 @@
 package io.epochsync.cluster.data.admission;
 
 /**
- * The bytes of bulk writes that a shard parses or commits at a time. Live writes commit behind
- * them, so the limit grows while live writes are fast, and shrinks while they are slow. It also
- * grows while the backlog drains too slowly, because the network or other work can make live writes
- * slow at any limit. Its latency targets rise with the fastest recent commit, because no limit
- * shortens the round trip between distant replicas. See journal/push-admission.md. Owned by the
- * event loop.
+ * The bytes of bulk writes that a shard parses or commits at a time. On a busy shard, the scheduler
+ * starts bulk writes only as fast as they are applied, so this limit bounds the queues elsewhere:
+ * in the log, the peer links and slower nodes. Live writes commit behind those, so it grows while a
+ * backlog waits and live writes are fast, and shrinks otherwise. Its latency target rises with the
+ * fastest recent commit, because no limit shortens the round trip between distant replicas. See
+ * journal/push-admission.md. Owned by the event loop.
  */
 final class BulkLimit {
   static final long MIN_BYTES = 32 << 10;
@@ -17,16 +17,13 @@ final class BulkLimit {
   /** A long backlog can always have this much, which a saturated node commits in about 150 ms. */
   static final long BACKLOG_BYTES = 320 << 10;
 
-  /** A long backlog gets more only while the median latency of live pushes is below this. */
-  private static final long MAX_DELAY_MILLIS = 150;
-
-  /** The target for the median latency of live pushes. */
-  private static final long TARGET_DELAY_MILLIS = 25;
-
   /**
-   * Less than half of a push's timeout. With a shorter target, a node that is short of CPU delays
-   * its live writes and drains no faster.
+   * The target for the median latency of live pushes. Batching alone takes a busy node half of it,
+   * and with a target below that, cores are idle while pushes wait.
    */
+  private static final long TARGET_DELAY_MILLIS = 100;
+
+  /** A backlog is long if it waits for longer, which is less than half of a push's timeout. */
   static final long TARGET_WAIT_MILLIS = 8_000;
 
   /** Without samples for this long, the node has no live pushes. */
@@ -44,8 +41,6 @@ final class BulkLimit {
   private long baseMillis;
   private int fastCount;
   private int slowCount;
-  private int excessiveCount;
-  private boolean isDelayExcessive;
   private boolean areLivePushesSlow;
   private boolean hasLivePushes;
 
@@ -72,8 +67,7 @@ final class BulkLimit {
   void recordLivePush(long nowMillis, long delayMillis) {
     lastLivePushMillis = nowMillis;
     hasLivePushes = true;
-    excessiveCount += delayMillis > Math.max(MAX_DELAY_MILLIS, 3 * baseMillis) ? 1 : 0;
-    if (delayMillis > Math.max(TARGET_DELAY_MILLIS, baseMillis * 3 / 2)) {
+    if (delayMillis > Math.max(TARGET_DELAY_MILLIS, 3 * baseMillis)) {
       slowCount++;
     } else {
       fastCount++;
@@ -90,14 +84,12 @@ final class BulkLimit {
     hasLivePushes = nowMillis - lastLivePushMillis < LIVE_PUSH_MEMORY_MILLIS;
     if (fastCount + slowCount > 0) {
       areLivePushesSlow = slowCount > fastCount;
-      isDelayExcessive = 2 * excessiveCount > fastCount + slowCount;
-      excessiveCount = 0;
       fastCount = 0;
       slowCount = 0;
     }
     boolean shouldGrow =
         drainMillis > 0 && (!areLivePushesSlow || waitMillis + drainMillis > TARGET_WAIT_MILLIS);
-    double maxBytes = isDelayExcessive ? Math.max(BACKLOG_BYTES, limitBytes / STEP) : MAX_BYTES;
+    double maxBytes = areLivePushesSlow ? Math.max(BACKLOG_BYTES, limitBytes / STEP) : MAX_BYTES;
     limitBytes =
         Math.clamp(shouldGrow ? limitBytes * STEP : limitBytes / STEP, MIN_BYTES, maxBytes);
   }

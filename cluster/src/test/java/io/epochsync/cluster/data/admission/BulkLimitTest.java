@@ -25,7 +25,7 @@ final class BulkLimitTest {
   void limitSettlesWhereLivePushesBecomeSlow() {
     for (int step = 0; step < 100; step++) {
       nowMillis += STEP_MILLIS;
-      limit.recordLivePush(nowMillis, limit.getBytes() > 200_000 ? 40 : 10);
+      limit.recordLivePush(nowMillis, limit.getBytes() > 200_000 ? 110 : 90);
       limit.adjustLimit(nowMillis, 500, 500);
     }
     assertThat(limit.getBytes()).isBetween(150_000L, 260_000L);
@@ -33,7 +33,7 @@ final class BulkLimitTest {
 
   /** The last column is the limit above which live pushes exceed their target. */
   @ParameterizedTest
-  @CsvSource({"2, 230000", "16, 90000", "60, 300000"})
+  @CsvSource({"2, 490000", "30, 350000", "60, 600000"})
   void latencyTargetFollowsTheFastestCommit(long baseMillis, long expectedBytes) {
     settleLimit(baseMillis, 100);
 
@@ -43,10 +43,10 @@ final class BulkLimitTest {
   @Test
   void fastestCommitIsForgottenWithinAMinute() {
     settleLimit(2, 100);
-    settleLimit(60, 100);
+    settleLimit(110, 100);
     assertThat(limit.getBytes()).isEqualTo(BulkLimit.MIN_BYTES);
 
-    settleLimit(60, 600);
+    settleLimit(110, 600);
 
     assertThat(limit.getBytes()).isGreaterThan(200_000);
   }
@@ -65,7 +65,7 @@ final class BulkLimitTest {
   /** At the minimum limit, this backlog would take 96 s. */
   @Test
   void backlogDrainsAlthoughEveryCommitIsSlow() {
-    assertThat(drainBacklog(30 << 20, _ -> 100)).isLessThan(10_000);
+    assertThat(drainBacklog(30 << 20, _ -> 101)).isLessThan(12_000);
   }
 
   @Test
@@ -81,11 +81,11 @@ final class BulkLimitTest {
     assertThat(limit.getBytes()).isEqualTo(BulkLimit.BACKLOG_BYTES);
   }
 
-  /** Each 10,000 bytes of the limit delay live pushes by a millisecond. */
+  /** Each 5,000 bytes of the limit delay live pushes by a millisecond. */
   private void settleLimit(long baseMillis, int stepCount) {
     for (int step = 0; step < stepCount; step++) {
       nowMillis += STEP_MILLIS;
-      long delayMillis = baseMillis + limit.getBytes() / 10_000;
+      long delayMillis = baseMillis + limit.getBytes() / 5_000;
       limit.recordCommit(nowMillis, step % 50 == 0 ? baseMillis : delayMillis);
       limit.recordLivePush(nowMillis, delayMillis);
       limit.adjustLimit(nowMillis, 500, 500);
