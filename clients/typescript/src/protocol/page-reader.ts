@@ -8,6 +8,8 @@ import { EncodedOperations } from './operations.js';
 import { decompressFrames, initializeZstd } from './zstd.js';
 
 export const PAGES_MEDIA_TYPE = 'application/vnd.epochsync.pages.v2';
+/** The `Accept` header of a pull. */
+export const PAGES_MEDIA_RANGE = `${PAGES_MEDIA_TYPE};bundles=1`;
 
 const FORMAT_VERSION = 1;
 const ROWS_FORMAT_VERSION = 3;
@@ -15,7 +17,7 @@ const HEADER_BYTES = 13;
 /** The rate of a page is extrapolated only after this fraction of `maxPageMillis`. */
 const MIN_RATE_SAMPLE_FRACTION = 0.2;
 // The order of the elements of both arrays is part of the binary format.
-const FRAME_TYPES = ['notices', 'state', 'changes', 'page_end'] as const;
+const FRAME_TYPES = ['notices', 'state', 'changes', 'page_end', 'bundle'] as const;
 const NOTICE_TAGS = [
   'remove_team',
   'remove_patient',
@@ -116,6 +118,9 @@ function readHeader(bytes: Uint8Array): FrameHeader {
 }
 
 function selectFormatVersion(header: FrameHeader, payload: Uint8Array): number {
+  if (header.type === 'bundle') {
+    return BLOCK_FORMAT_VERSION;
+  }
   if (header.type !== 'changes') {
     return FORMAT_VERSION;
   }
@@ -128,6 +133,9 @@ function readEvents(header: FrameHeader, reader: ByteReader): PageEvent[] {
   }
   if (header.type === 'state') {
     return [readState(reader)];
+  }
+  if (header.type === 'bundle') {
+    return readBundle(reader);
   }
   return reader.bytes[0] === ROWS_FORMAT_VERSION
     ? readRows(reader, header.fromOffset)
@@ -186,6 +194,19 @@ function readState(reader: ByteReader): StateEvent {
     throughVersion: reader.readVarint(),
     records: EncodedOperations.read(readSection(reader)),
   };
+}
+
+/** Reads a block that has one change for each whole state. */
+function readBundle(reader: ByteReader): StateEvent[] {
+  return readBlock(reader, 0).map(({ patient, version, operations }) => ({
+    type: 'state',
+    patient,
+    version,
+    first: true,
+    last: true,
+    throughVersion: version,
+    records: operations,
+  }));
 }
 
 /** Returns the changes of a block that are at or after `fromOffset`, in offset order. */

@@ -10,7 +10,7 @@ import { isPlainObject, parseObject } from '../protocol/json-text.js';
 import type { AwaitingWrite, MutationResult, WriteStatus } from '../protocol/mutation.js';
 import { parseWritePolicy } from '../protocol/write-policy.js';
 import type { WritePolicy } from '../protocol/write-policy.js';
-import { PAGES_MEDIA_TYPE, readPages } from '../protocol/page-reader.js';
+import { PAGES_MEDIA_RANGE, PAGES_MEDIA_TYPE, readPages } from '../protocol/page-reader.js';
 import { decodeResults, PushEncoder, PUSH_MEDIA_TYPE, RESULT_STATUSES } from '../protocol/push.js';
 import { decodeUtf8 } from '../protocol/utf8.js';
 import { createBodyReader, createRequestOptions, hasBodyStream } from './fetch-support.js';
@@ -351,7 +351,7 @@ export class Transport {
         ...(token !== null && {
           Authorization: createAuthorization(token ?? (await this.getOwnerToken(signal))),
         }),
-        Accept: mediaType,
+        Accept: mediaType === PAGES_MEDIA_TYPE ? PAGES_MEDIA_RANGE : mediaType,
         'Epochsync-Client': CLIENT_NAME,
         ...(history !== undefined && { [HISTORY_HEADER]: history }),
         ...(body && { 'Content-Type': typeof body === 'string' ? JSON_MEDIA_TYPE : mediaType }),

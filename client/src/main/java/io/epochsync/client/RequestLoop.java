@@ -221,7 +221,7 @@ abstract class RequestLoop {
   final void sendPull(PullRequest request, @Nullable Identity tokenlessOwner) {
     startExchange(
         RequestEncoder.getPullPath(request.team()),
-        Frame.MEDIA_TYPE,
+        Frame.BUNDLES_MEDIA_RANGE,
         RequestEncoder.encodePull(request, tokenlessOwner),
         tokenlessOwner == null);
   }
@@ -235,7 +235,7 @@ abstract class RequestLoop {
     sentHistory = getHistory();
     int bufferedBytes = body == null ? 0 : Math.min(body.length, MAX_BUFFERED_UPLOAD_BYTES);
     Exchange started =
-        new Exchange(selectBaseUrl(), accept.equals(Frame.MEDIA_TYPE), bufferedBytes);
+        new Exchange(selectBaseUrl(), accept.equals(Frame.BUNDLES_MEDIA_RANGE), bufferedBytes);
     exchange = started;
     started.request =
         context

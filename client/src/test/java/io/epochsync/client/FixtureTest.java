@@ -217,6 +217,9 @@ final class FixtureTest {
 
   private static byte[] encodePage(JsonNode step) {
     Page page = FixtureParser.parsePage(step);
+    if (step.path("isBundled").asBoolean()) {
+      return Pages.encodeBundled(page);
+    }
     return step.path("isUncompressed").asBoolean()
         ? Pages.encodeUncompressed(page)
         : Pages.encode(page);

@@ -9,6 +9,7 @@ import io.epochsync.protocol.FrameCodec;
 import io.epochsync.protocol.Operation;
 import io.epochsync.protocol.Operations;
 import io.epochsync.protocol.Page;
+import io.epochsync.protocol.StateBundle;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -52,6 +53,24 @@ final class Pages {
           return new ChangeRows(changes.get(0).offset(), rows.getArray(), 0, rows.size())
               .encodePayload();
         });
+  }
+
+  /** Encodes {@code page}, whose notices precede whole states, with one bundle. */
+  static byte[] encodeBundled(Page page) {
+    List<Event> notices = new ArrayList<>();
+    List<Event.State> states = new ArrayList<>();
+    for (Event event : page.events()) {
+      if (event instanceof Event.State state) {
+        states.add(state);
+      } else {
+        notices.add(event);
+      }
+    }
+    ByteWriter output = new ByteWriter();
+    writeFrame(FrameCodec.encodeNotices(notices), output);
+    writeFrame(new Frame(Frame.Type.BUNDLE, 0, StateBundle.encode(states)), output);
+    writeFrame(FrameCodec.encodePageEnd(page.cursor(), page.hasMore()), output);
+    return output.toByteArray();
   }
 
   private static byte[] encode(

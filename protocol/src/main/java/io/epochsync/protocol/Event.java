@@ -88,7 +88,12 @@ public sealed interface Event {
       boolean last,
       long throughVersion,
       Operations records)
-      implements Event {}
+      implements Event {
+    /** Returns a state that is not split. */
+    public static State ofWhole(String patient, long version, Operations records) {
+      return new State(patient, version, true, true, version, records);
+    }
+  }
 
   /**
    * An applied mutation.

@@ -13,6 +13,9 @@ import java.nio.ByteBuffer;
 public record Frame(Type type, long fromOffset, byte[] payload) {
   public static final String MEDIA_TYPE = "application/vnd.epochsync.pages.v2";
 
+  /** The {@code Accept} header of a client that also decodes {@link Type#BUNDLE}. */
+  public static final String BUNDLES_MEDIA_RANGE = MEDIA_TYPE + ";bundles=1";
+
   /**
    * What the clients of the releases 0.1.0 and 0.2.0 accept. It is a prefix of the current type.
    */
@@ -33,7 +36,10 @@ public record Frame(Type type, long fromOffset, byte[] payload) {
     CHANGES,
     /** The page's cursor and {@code hasMore}. */
     @Tag(3)
-    PAGE_END
+    PAGE_END,
+    /** One {@link StateBundle}. */
+    @Tag(4)
+    BUNDLE
   }
 
   /** The decoded header of a frame. */

@@ -109,6 +109,7 @@ public final class FrameCodec {
       case NOTICES -> createReader(frame).readList(FrameCodec::readNotice);
       case STATE -> Collections.singletonList(readState(createReader(frame)));
       case CHANGES -> ChangeBlock.decode(frame.payload(), frame.fromOffset());
+      case BUNDLE -> StateBundle.decode(frame.payload());
       case PAGE_END -> throw new MalformedDataException("PAGE_END frame inside a page");
     };
   }

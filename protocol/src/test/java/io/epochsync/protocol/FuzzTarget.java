@@ -22,7 +22,8 @@ public enum FuzzTarget {
   BLOCK,
   BLOCK_CONTENT,
   LEGACY_BLOCK_CONTENT,
-  ROWS;
+  ROWS,
+  BUNDLE_CONTENT;
 
   /** The entry point for Jazzer. The first byte selects the target. */
   public static void fuzzerTestOneInput(byte[] input) {
@@ -46,7 +47,7 @@ public enum FuzzTarget {
         yield writer.toByteArray();
       }
       case BLOCK -> ChangeBlock.encode(samples.createChanges(6));
-      case BLOCK_CONTENT -> decompressBlock(BLOCK.createValidInput(samples));
+      case BLOCK_CONTENT, BUNDLE_CONTENT -> decompressBlock(BLOCK.createValidInput(samples));
       case LEGACY_BLOCK_CONTENT -> decompressBlock(Samples.LEGACY_BLOCK);
       case ROWS -> {
         ByteWriter writer = new ByteWriter();
@@ -76,6 +77,8 @@ public enum FuzzTarget {
       case STATE_CONTENT -> STATE.decodeEvents(compressState(input));
       case BLOCK -> ChangeBlock.decode(ChangeBlock.filter(input, new SampleFilter()), 0);
       case ROWS -> ChangeBlock.decode(input, 0);
+      case BUNDLE_CONTENT ->
+          FrameCodec.decodeEvents(new Frame(Frame.Type.BUNDLE, 0, compressBlock(input)));
       case BLOCK_CONTENT, LEGACY_BLOCK_CONTENT -> BLOCK.decodeEvents(compressBlock(input));
     };
   }

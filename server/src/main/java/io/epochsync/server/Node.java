@@ -181,7 +181,7 @@ public final class Node implements AutoCloseable {
                 new DataPlaneConfig.Maintenance(
                     Duration.ofHours(config.cluster().retentionHours()),
                     Duration.ofMinutes(config.cluster().sweepDelayMinutes()),
-                    config.threads().idleFolds()));
+                    config.threads().storeBundles()));
     CloneMarker cloneMarker = new CloneMarker(config.dataDirectory());
     ScheduledExecutorService markerExecutor =
         Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("copy-marker", true));

@@ -113,7 +113,7 @@ final class ErasureTest {
   }
 
   @Test
-  void sweepErasesTheImagesThatFoldPassesHaveWritten() {
+  void sweepErasesStoredBundles() {
     Fixture fixture =
         new Fixture(
             new ClusterShape(
@@ -134,11 +134,11 @@ final class ErasureTest {
               fixture.cluster.getNodes().getFirst(),
               SimulatedCluster.ADMINISTRATOR,
               List.of(Mutation.of("key" + round, "p1", records))));
-      fixture.scheduler.runFor(3_000);
     }
+    fixture.scheduler.runFor(65_000);
     assertThat(fixture.listReplicas())
         .hasSize(3)
-        .allMatch(replica -> replica.getState().findCopy("north", "p1").getImageVersion() > 0);
+        .allMatch(replica -> BundleSchedulerTest.countBundles(replica) == 1);
 
     fixture.erasePatient("p1");
 

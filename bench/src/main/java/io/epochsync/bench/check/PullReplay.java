@@ -211,8 +211,10 @@ final class PullReplay implements PullLog.Visitor {
   private void checkEvents(CheckedFrame frame, long fromOffset, long receivedMicros) {
     switch (frame.summary()) {
       case FrameSummary.Changes changes -> checkChanges(frame, changes, fromOffset, receivedMicros);
-      case FrameSummary.State state -> {
-        checkState(frame.patients()[0], state);
+      case FrameSummary.States states -> {
+        for (int index = 0; index < states.states().size(); index++) {
+          checkState(frame.patients()[index], states.states().get(index));
+        }
         pageEvents.addAll(frame.events());
       }
       case FrameSummary.Notices _, FrameSummary.Malformed _ -> {

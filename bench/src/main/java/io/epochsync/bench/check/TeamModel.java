@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.HdrHistogram.Histogram;
 
 /** The expected content of one team over time. One thread checks one team. */
@@ -57,7 +58,8 @@ final class TeamModel {
   CheckedFrame checkFrame(FrameSummary summary) {
     int[] indexes =
         switch (summary) {
-          case FrameSummary.State state -> new int[] {state.patient()};
+          case FrameSummary.States states ->
+              states.states().stream().mapToInt(FrameSummary.State::patient).toArray();
           case FrameSummary.Changes changes -> changes.patients();
           case FrameSummary.Notices _, FrameSummary.Malformed _ -> new int[0];
         };
@@ -85,17 +87,20 @@ final class TeamModel {
       case FrameSummary.Notices notices ->
           new CheckedFrame(
               summary, notices.events(), framePatients, restrictedPatients, acknowledgementTimes);
-      case FrameSummary.State state ->
+      case FrameSummary.States states ->
           new CheckedFrame(
               summary,
-              List.of(
-                  new Event.State(
-                      framePatients[0].id(),
-                      state.version(),
-                      state.first(),
-                      state.last(),
-                      state.throughVersion(),
-                      Operations.EMPTY)),
+              states.states().stream()
+                  .map(
+                      state ->
+                          new Event.State(
+                              Objects.requireNonNull(patientsByIndex.get(state.patient())).id(),
+                              state.version(),
+                              state.first(),
+                              state.last(),
+                              state.throughVersion(),
+                              Operations.EMPTY))
+                  .toList(),
               framePatients,
               restrictedPatients,
               acknowledgementTimes);

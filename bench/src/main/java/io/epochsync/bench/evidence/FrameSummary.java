@@ -16,6 +16,9 @@ public sealed interface FrameSummary {
   /** Removals and resyncs. */
   record Notices(List<? extends Event> events) implements FrameSummary {}
 
+  /** One state, or those of a bundle. */
+  record States(List<State> states) implements FrameSummary {}
+
   /**
    * A state or one chunk of it.
    *
@@ -28,8 +31,7 @@ public sealed interface FrameSummary {
       boolean last,
       int throughVersion,
       int recordCount,
-      long digest)
-      implements FrameSummary {}
+      long digest) {}
 
   /** Every change of a block, in offset order, as parallel arrays. */
   record Changes(long[] offsets, int[] patients, int[] versions, int[] hashes)
@@ -45,7 +47,8 @@ public sealed interface FrameSummary {
       List<? extends Event> events =
           FrameCodec.decodeEvents(new Frame(frame.type(), 0, frame.payload()));
       switch (frame.type()) {
-        case STATE -> writeState((Event.State) events.getFirst(), writer);
+        case STATE, BUNDLE ->
+            writer.writeList(events, (event, output) -> writeState((Event.State) event, output));
         case CHANGES -> writeChanges(events, writer);
         case NOTICES, PAGE_END -> writer.writeBytes(frame.payload());
       }
@@ -65,15 +68,7 @@ public sealed interface FrameSummary {
       case NOTICES ->
           new Notices(
               FrameCodec.decodeEvents(new Frame(Frame.Type.NOTICES, 0, reader.readBytes())));
-      case STATE ->
-          new State(
-              reader.readVarintAsInt(),
-              reader.readVarintAsInt(),
-              reader.readBoolean(),
-              reader.readBoolean(),
-              reader.readVarintAsInt(),
-              reader.readVarintAsInt(),
-              reader.readLong());
+      case STATE, BUNDLE -> new States(reader.readList(FrameSummary::readState));
       case CHANGES -> readChanges(reader);
       case PAGE_END -> new Malformed(reader.readString());
     };
@@ -108,6 +103,17 @@ public sealed interface FrameSummary {
         .writeVarint(requireVersion(state.throughVersion()))
         .writeVarint(recordCount)
         .writeLong(digest);
+  }
+
+  private static State readState(ByteReader reader) {
+    return new State(
+        reader.readVarintAsInt(),
+        reader.readVarintAsInt(),
+        reader.readBoolean(),
+        reader.readBoolean(),
+        reader.readVarintAsInt(),
+        reader.readVarintAsInt(),
+        reader.readLong());
   }
 
   private static void writeChanges(List<? extends Event> events, ByteWriter writer) {

@@ -146,7 +146,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
       message.headers().set(HttpHeaderNames.AUTHORIZATION, "Bearer " + request.token());
     }
     if (request.pageStream() != null) {
-      message.headers().set(HttpHeaderNames.ACCEPT, Frame.MEDIA_TYPE);
+      message.headers().set(HttpHeaderNames.ACCEPT, Frame.BUNDLES_MEDIA_RANGE);
     }
     lastActivityMicros = clock.getMicros();
     channel

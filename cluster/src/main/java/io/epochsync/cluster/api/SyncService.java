@@ -26,6 +26,8 @@ public interface SyncService {
     JSON,
     /** The response is a stream of pages. */
     BINARY,
+    /** As {@link #BINARY}, and several states can share a frame. */
+    BUNDLED,
     /** As {@link #BINARY}, in a former version, which gets removals and then a refusal. */
     OUTDATED
   }

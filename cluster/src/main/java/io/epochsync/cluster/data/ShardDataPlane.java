@@ -42,9 +42,9 @@ import io.epochsync.cluster.data.export.PurgeSearch;
 import io.epochsync.cluster.data.export.SurvivingCopy;
 import io.epochsync.cluster.data.fence.PageMemory;
 import io.epochsync.cluster.data.maintenance.BlockMerger;
+import io.epochsync.cluster.data.maintenance.BundleScheduler;
 import io.epochsync.cluster.data.maintenance.CacheWarmer;
 import io.epochsync.cluster.data.maintenance.CheckpointScheduler;
-import io.epochsync.cluster.data.maintenance.FoldScheduler;
 import io.epochsync.cluster.data.maintenance.MemoryMonitor;
 import io.epochsync.cluster.data.maintenance.Retention;
 import io.epochsync.cluster.data.maintenance.StateWarmer;
@@ -349,8 +349,8 @@ final class ShardDataPlane implements DataPlane {
     new StateWarmer(loop, host, view, replicas, router, caches, bulkLoad).schedule();
     cacheWarmer.schedule();
     new BlockMerger(loop, host, replicas, bulkLoad, decisions).schedule();
-    if (config.maintenance().foldsWhenIdle()) {
-      new FoldScheduler(loop, host, config, replicas, bulkLoad, decisions).schedule();
+    if (config.maintenance().storesBundles()) {
+      new BundleScheduler(loop, host, config, replicas, bulkLoad, decisions).schedule();
     }
     new MemoryMonitor(
             loop,

@@ -8,8 +8,8 @@ public enum SchedulingDecision implements WireName {
   CHECKPOINT,
   /** Such a checkpoint also flushes segments. */
   FLUSH,
-  /** A checkpoint starts on a node with spare capacity, in order to fold patients for resyncs. */
-  FOLD,
+  /** A pass starts that stores the states of a team for resyncs. */
+  STORE_BUNDLES,
   /** A checkpoint or flush that is due waits for the end of bulk load. */
   POSTPONE_CHECKPOINT,
   /** A follower's committed entries may wait for the shard's catch-ups. */

@@ -27,7 +27,8 @@ public record CursorExplanation(
   private static final int MAX_COUNT = 10_000;
 
   private static final PagePlanner.Budget BUDGET =
-      new PagePlanner.Budget(1, Integer.MAX_VALUE, SizeEstimator.BINARY);
+      new PagePlanner.Budget(
+          1, Integer.MAX_VALUE, SizeEstimator.BINARY, /* acceptsBundles= */ false);
 
   /** The stamps that a pull compares. */
   public record Stamps(

@@ -7,11 +7,13 @@ import io.epochsync.core.model.Author;
 import io.epochsync.core.partition.Partition;
 import io.epochsync.core.patient.PatientCopy;
 import io.epochsync.core.patient.PatientImage;
+import io.epochsync.core.team.BundleGroup;
 import io.epochsync.core.team.Feed;
 import io.epochsync.core.team.Member;
 import io.epochsync.core.team.Removal;
 import io.epochsync.core.team.SharedBuild;
 import io.epochsync.core.team.SizeEstimator;
+import io.epochsync.core.team.StoredBundles;
 import io.epochsync.core.team.Team;
 import io.epochsync.protocol.Event;
 import io.epochsync.protocol.Event.ResyncReason;
@@ -70,8 +72,10 @@ public final class PagePlanner {
    *
    * @param targetBytes the page ends when it has reached this size
    * @param maxBytes a state or a block that is larger than this is split
+   * @param acceptsBundles whether the reader decodes {@link Frame.Type#BUNDLE}
    */
-  public record Budget(int targetBytes, int maxBytes, SizeEstimator estimator) {}
+  public record Budget(
+      int targetBytes, int maxBytes, SizeEstimator estimator, boolean acceptsBundles) {}
 
   /** {@code reader} must be a member of {@code team} whose device is not revoked. */
   public PagePlanner(Partition partition, Team team, Author reader, Budget budget) {
@@ -239,7 +243,10 @@ public final class PagePlanner {
     addNotices(List.of(resync));
     scan = new Cursor.Scan(baseline, "");
     partialState = null;
-    offset = allowsReplay ? team.selectScanOffset(member) : team.getFeed().getHeadOffset();
+    offset =
+        allowsReplay
+            ? team.getBundles().selectScanOffset(member, budget.acceptsBundles)
+            : team.getFeed().getHeadOffset();
     return true;
   }
 
@@ -340,22 +347,87 @@ public final class PagePlanner {
     isResync = true;
     Long baseline = scan.baseline();
     for (var copies = team.streamCopiesAfter(scan.afterPatient()).iterator(); copies.hasNext(); ) {
-      PatientCopy copy = copies.next();
-      Cursor.Scan next = new Cursor.Scan(baseline, copy.getPatient());
+      BundleGroup group = BundleGroup.readGroup(copies);
       // A patient that was admitted after the scan started is sent as a gain.
-      boolean isIncluded =
-          copy.getAdmission().epoch() <= gainEpoch
-              && (baseline == null || copy.getChangeEndOffset() > baseline);
-      if (isIncluded && !planState(copy, null, () -> scan = next)) {
-        return false;
+      List<PatientCopy> included =
+          group.copies().stream()
+              .filter(copy -> copy.getAdmission().epoch() <= gainEpoch)
+              .filter(copy -> baseline == null || copy.getChangeEndOffset() > baseline)
+              .toList();
+      while (!included.isEmpty()) {
+        List<PatientCopy> run = included.subList(0, countWholeStates(included));
+        Cursor.Scan next =
+            new Cursor.Scan(baseline, included.get(Math.max(0, run.size() - 1)).getPatient());
+        Runnable advance = () -> scan = next;
+        if (run.isEmpty()
+            ? !planState(included.getFirst(), null, advance)
+            : !planBundle(group, run, advance)) {
+          return false;
+        }
+        included = included.subList(Math.max(1, run.size()), included.size());
       }
-      if (++visitedCopyCount >= MAX_VISITED_COPIES) {
-        scan = next;
+      visitedCopyCount += group.copies().size();
+      if (visitedCopyCount >= MAX_VISITED_COPIES) {
+        scan = new Cursor.Scan(baseline, group.getLastPatient());
         return false;
       }
     }
     scan = null;
     return true;
+  }
+
+  /** Returns how many of the first {@code copies} one call of {@link #planBundle} can take. */
+  private int countWholeStates(List<PatientCopy> copies) {
+    if (!budget.acceptsBundles || partialState != null) {
+      return 0;
+    }
+    int count = 0;
+    for (long byteCount = 0; count < copies.size(); count++) {
+      byteCount += estimateStateBytes(copies.get(count));
+      if (byteCount > getBundlePageBytes()) {
+        break;
+      }
+    }
+    return count;
+  }
+
+  /** The estimate is that of single states, which are about twice as large. */
+  private long getBundlePageBytes() {
+    return Math.min(budget.maxBytes, 2L * budget.targetBytes);
+  }
+
+  /** As {@link #planState}, for all or none of {@code copies}, which belong to {@code group}. */
+  private boolean planBundle(BundleGroup group, List<PatientCopy> copies, Runnable advance) {
+    long byteCount = copies.stream().mapToLong(this::estimateStateBytes).sum();
+    if (hasRecordData && plannedBytes + byteCount > getBundlePageBytes()) {
+      return false;
+    }
+    StoredBundles bundles = team.getBundles();
+    List<PatientCopy> bundled = new ArrayList<>();
+    for (PatientCopy copy : copies) {
+      statePatients.add(copy.getPatient());
+      if (bundles.isBundled(copy, offset)) {
+        bundled.add(copy);
+      } else {
+        addState(copy, true);
+      }
+    }
+    if (!bundled.isEmpty()) {
+      parts.add(
+          new PagePlan.SharedFrame(
+              Frame.Type.BUNDLE, 0, bundles.createBuild(group, bundled, offset)));
+    }
+    hasRecordData = true;
+    plannedBytes += byteCount;
+    advance.run();
+    return true;
+  }
+
+  private void addState(PatientCopy copy, boolean isForResync) {
+    long resumeOffset = allowsReplay ? offset : team.getFeed().getHeadOffset();
+    parts.add(
+        new PagePlan.SharedFrame(
+            Frame.Type.STATE, 0, new StateBuild(team, copy, resumeOffset, isForResync)));
   }
 
   private boolean planGains() {
@@ -401,10 +473,7 @@ public final class PagePlanner {
     statePatients.add(copy.getPatient());
     partialState = null;
     if (previous == null && stateBytes <= budget.maxBytes) {
-      long resumeOffset = allowsReplay ? offset : team.getFeed().getHeadOffset();
-      parts.add(
-          new PagePlan.SharedFrame(
-              Frame.Type.STATE, 0, new StateBuild(team, copy, resumeOffset, resync == null)));
+      addState(copy, resync == null);
     } else {
       SharedBuild<PatientImage> image = new ImageBuild(copy, offset, previous);
       chunk =

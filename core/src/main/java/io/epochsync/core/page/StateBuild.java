@@ -29,7 +29,7 @@ record StateBuild(Team team, PatientCopy copy, long resumeOffset, boolean isForR
 
   @Override
   public long getRequiredStamp() {
-    return Math.max(copy.getPurgeEndOffset(), Math.min(resumeOffset, copy.getChangeEndOffset()));
+    return copy.getRequiredStateOffset(resumeOffset);
   }
 
   @Override
@@ -64,16 +64,10 @@ record StateBuild(Team team, PatientCopy copy, long resumeOffset, boolean isForR
   }
 
   private Payload encodePayload(PatientImage image) {
-    long version = image.getVersion();
     return Payload.wrap(
         FrameCodec.encodeState(
-                new Event.State(
-                    copy.getPatient(),
-                    version,
-                    true,
-                    true,
-                    version,
-                    image.getRecords().encodeAll()))
+                Event.State.ofWhole(
+                    copy.getPatient(), image.getVersion(), image.getRecords().encodeAll()))
             .payload());
   }
 }

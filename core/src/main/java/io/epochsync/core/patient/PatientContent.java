@@ -47,7 +47,6 @@ public final class PatientContent {
   private long storedJournalBytes;
   private long recordBytesBound;
   private boolean hasPurgedData;
-  private boolean isFoldDue;
   private boolean isDeleted;
 
   /** Counts the folds that have added or removed a {@link ContentPage}. */
@@ -124,11 +123,6 @@ public final class PatientContent {
 
   boolean hasJournalRows() {
     return storedRowCount > 0;
-  }
-
-  /** The segment of any buffered entries must be flushed by the same checkpoint. */
-  void requestFold() {
-    isFoldDue = true;
   }
 
   boolean hasBufferedEntries() {
@@ -241,7 +235,7 @@ public final class PatientContent {
    * header. The buffered entries stay in their segment unless {@code mustFlush} is set.
    */
   Header captureRows(Checkpoint checkpoint, PatientCopy copy, boolean mustFlush) {
-    if (hasBufferedEntries() ? mustFlush : unstoredImage != null || isFoldDue) {
+    if (hasBufferedEntries() ? mustFlush : unstoredImage != null) {
       captureChanges(checkpoint, copy);
     } else if (unstoredImage != null) {
       ContentSnapshot snapshot = copy.createSnapshot();
@@ -286,7 +280,6 @@ public final class PatientContent {
     // A fold copies the ledger's part of every held write, so the journal must outweigh those.
     long heldBytes = Math.min(copy.getHeldBytes(), HELD_WRITE_BYTES * copy.getHeldTotals().count());
     if (hasPurgedData
-        || isFoldDue
         || (hasLongJournal(snapshot.sizes()) && storedJournalBytes > heldBytes * 2)
         || (unstoredImage != null && LegacyImage.isUncompressed(unstoredImage))) {
       captureFold(checkpoint, snapshot, copy);
@@ -323,7 +316,6 @@ public final class PatientContent {
             HandoffContent.estimateBytes(copy) + storedJournalBytes);
     long capturedBound = recordBytesBound;
     hasPurgedData = false;
-    isFoldDue = false;
     storedRowCount = 0;
     storedJournalBytes = 0;
     copy.resetImageStamp();

@@ -187,6 +187,14 @@ public final class PatientCopy extends PagedValue<PatientCopy.Row> {
     return purgeEndOffset;
   }
 
+  /**
+   * Returns the offset before which a state must include every change, for a reader whose feed
+   * continues at {@code resumeOffset}. No state may have a purged record.
+   */
+  public long getRequiredStateOffset(long resumeOffset) {
+    return Math.max(purgeEndOffset, Math.min(resumeOffset, changeEndOffset));
+  }
+
   /** Returns the version that the stored image is expected to have. See {@link ImageStamp}. */
   public long getImageVersion() {
     return imageVersion;
@@ -425,14 +433,6 @@ public final class PatientCopy extends PagedValue<PatientCopy.Row> {
       isFlushDue = true;
       markDirty();
     }
-  }
-
-  /** Makes the next checkpoint fold the journal into the image. */
-  public void requestFold() {
-    content.requestFold();
-    markDirty();
-    // Otherwise a restart would buffer the folded entries again.
-    segment.requestFlush();
   }
 
   /** Expects the image to have the current version, unless the store has journal rows. */

@@ -112,7 +112,9 @@ public enum Table {
   @Tag(51)
   FINGERPRINT_HEAD,
   @Tag(52)
-  FINGERPRINT_PAGE;
+  FINGERPRINT_PAGE,
+  @Tag(53)
+  STATE_BUNDLE;
 
   /** Returns a writer that holds the prefix of this table's keys. */
   public ByteWriter startKey() {

@@ -42,7 +42,7 @@ public final class Team extends Persistent {
   private final ChangeTracker changes;
   private final AccessLog accessLog;
   private final Feed feed;
-  private final ScanOffsets scanOffsets;
+  private final StoredBundles bundles;
   private final DeviceRegistry deviceRegistry;
   private final RevokedDevices revokedSharedDevices;
   private final Map<String, Member> members = new HashMap<>();
@@ -68,7 +68,7 @@ public final class Team extends Persistent {
       @Nullable Boolean acceptsLateNotes,
       @Nullable Integer restoreCount,
       @Nullable Long restoreEpoch,
-      ScanOffsets.@Nullable Folded folded) {}
+      StoredBundles.@Nullable Summary bundles) {}
 
   public Team(
       String name, PatientStorage storage, BuildCache cache, RevokedDevices revokedSharedDevices) {
@@ -80,7 +80,7 @@ public final class Team extends Persistent {
     changes = storage.store.changes;
     accessLog = new AccessLog(name, storage.store);
     feed = new Feed(name, accessLog, storage.segments.getSegment(name), changes, cache);
-    scanOffsets = new ScanOffsets(feed, storage.sizes.getMinPatientsToReplay());
+    bundles = new StoredBundles(this, changes, storage.sizes.getMinPatientsToReplay());
     deviceRegistry = new DeviceRegistry(name, storage.store);
   }
 
@@ -97,7 +97,7 @@ public final class Team extends Persistent {
           team.acceptsLateNotes = Objects.requireNonNullElse(row.acceptsLateNotes, false);
           team.restoreCount = Objects.requireNonNullElse(row.restoreCount, 0);
           team.restoreEpoch = Objects.requireNonNullElse(row.restoreEpoch, 0L);
-          team.scanOffsets.setFolded(row.folded);
+          team.bundles.setSummary(row.bundles);
         });
     Table.MEMBER.loadRows(
         store, MEMBER_CODEC, member -> teams.apply(member.team()).indexMember(member));
@@ -266,17 +266,14 @@ public final class Team extends Persistent {
     changes.markDirty(this);
   }
 
-  /** Returns the offset from which the feed continues after a resync of {@code member}. */
-  public long selectScanOffset(Member member) {
-    return scanOffsets.selectOffset(member.joinOffset(), patientCount);
+  public StoredBundles getBundles() {
+    return bundles;
   }
 
-  public boolean isFoldPassDue() {
-    return scanOffsets.isPassDue(patientCount);
-  }
-
-  public FoldPass startFoldPass() {
-    return new FoldPass(this, scanOffsets.startPass());
+  /** As {@link Feed#startScrub}, and the next checkpoint also deletes the stored bundles. */
+  public FeedScrub startScrub() {
+    bundles.deleteBundles();
+    return feed.startScrub();
   }
 
   /**
@@ -432,12 +429,7 @@ public final class Team extends Persistent {
             acceptsLateNotes,
             restoreCount,
             restoreEpoch,
-            scanOffsets.findFolded()));
-  }
-
-  void finishFoldPass(ScanOffsets.Folded result) {
-    scanOffsets.setFolded(result);
-    changes.markDirty(this);
+            bundles.findSummary()));
   }
 
   /** Appends a new removal, or one that is migrated from store format 1. */
@@ -474,6 +466,7 @@ public final class Team extends Persistent {
     recordMemberChange();
     members.put(member.user(), member);
     sortedUsers.add(member.user());
+    bundles.recordMember(member);
   }
 
   private byte[] createMemberKey(String user) {

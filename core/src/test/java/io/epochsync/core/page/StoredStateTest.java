@@ -11,26 +11,32 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochsync.core.cursor.StartPosition;
 import io.epochsync.core.memory.Payload;
 import io.epochsync.core.model.Author;
-import io.epochsync.core.store.Checkpoint;
 import io.epochsync.core.store.ObservedStore;
 import io.epochsync.core.store.Store;
-import io.epochsync.core.team.FoldPass;
+import io.epochsync.core.store.Table;
+import io.epochsync.core.team.BundleGroup;
+import io.epochsync.core.team.BundlePass;
+import io.epochsync.core.team.SharedBuild;
 import io.epochsync.core.team.SizeEstimator;
+import io.epochsync.core.team.StoredBundles;
+import io.epochsync.core.team.StoredBundles.Staleness;
 import io.epochsync.core.team.Team;
 import io.epochsync.core.testing.MarkerScanner;
 import io.epochsync.core.testing.TestCluster;
 import io.epochsync.core.testing.TestReader;
 import io.epochsync.core.testing.TestReplica;
+import io.epochsync.protocol.Frame;
 import io.epochsync.protocol.Limits;
 import io.epochsync.protocol.Operation;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Which states are sent as their images are stored, and which values those may contain. */
+/** Which states are sent as they are stored, and which values those may contain. */
 final class StoredStateTest {
   private static final int PATIENT_COUNT = 600;
   private static final Author NEW_MEMBER = new Author("colleague", "tablet");
@@ -51,9 +57,7 @@ final class StoredStateTest {
   }
 
   @Test
-  void firstSyncSendsFoldedImagesAndReplaysTheLaterChanges() {
-    leader.writeCheckpoint();
-    assertThat(buildFirstSync(NURSE).scanCount).isEqualTo(PATIENT_COUNT);
+  void firstSyncSendsStoredBundlesAndReplaysTheLaterChanges() {
     runPass();
     writeNote("p1", "third");
     leader.writeCheckpoint();
@@ -85,20 +89,108 @@ final class StoredStateTest {
   }
 
   @Test
-  void imageWithAPurgedRecordIsNotSentBeforeOrWhileItIsRewritten() {
+  void firstSyncAfterAnImportSendsTheImagesAndReplaysTheFeed() {
+    leader.writeCheckpoint();
+
+    assertThat(buildFirstSync(NURSE)).isEqualTo(new BuiltStates(0, Set.of()));
+    assertThat(describeEvents(reader.pullAll()))
+        .filteredOn(event -> event.contains(" p1 "))
+        .containsExactly("state p1 v0", "change p1 v1", "change p1 v2");
+  }
+
+  @Test
+  void purgedRecordLeavesItsStoredAndItsCachedBundle() {
     cluster.writeRecords(NORTH, "p1", Operation.create("visit", createMarkedField("purged")));
     runPass();
     assertThat(buildFirstSync(NURSE).markers).contains("purged");
+    reader.pullAll();
 
     cluster.purgePatient("p1", "visit");
-    assertThat(buildFirstSync(NURSE)).isEqualTo(new BuiltStates(1, Set.of("second")));
 
-    leader.getPartition().getSegments().requestFlush();
-    Checkpoint checkpoint = leader.getPartition().captureCheckpoint();
     assertThat(buildFirstSync(NURSE)).isEqualTo(new BuiltStates(1, Set.of("second")));
+    assertThat(describeEvents(cluster.createReader(NORTH).pullAll())).contains("state p1 v4");
+  }
 
-    checkpoint.write(leader.getStore());
+  @Test
+  void keyOfABuildFromBeforeAPurgeMatchesNoLaterBuild() {
+    cluster.writeRecords(NORTH, "p1", Operation.create("visit", createMarkedField("purged")));
+    runPass();
+    List<SharedBuild<Payload>> earlier = planStates(leader, NURSE, new StartPosition.Beginning());
+
+    cluster.purgePatient("p1", "visit");
+
+    assertThat(planStates(leader, NURSE, new StartPosition.Beginning()))
+        .extracting(SharedBuild::getKey)
+        .filteredOn(key -> earlier.stream().noneMatch(build -> build.getKey().equals(key)))
+        .hasSize(1);
+  }
+
+  @Test
+  void removedPatientIsLeftOutOfItsStoredBundleWithoutABuild() {
+    // The row has the key of the group's last patient, whose removal would hide it.
+    String patient =
+        BundleGroup.readGroup(cluster.getTeam(NORTH).streamCopiesAfter("p2").iterator())
+            .copies()
+            .reversed()
+            .get(1)
+            .getPatient();
+    writeNote(patient, "removed");
+    runPass();
+
+    cluster.assignPatient(patient, SOUTH);
+
     assertThat(buildFirstSync(NURSE)).isEqualTo(new BuiltStates(0, Set.of("second")));
+    assertThat(describeEvents(reader.pullAll())).hasSize(PATIENT_COUNT);
+  }
+
+  @Test
+  void returnedPatientDoesNotGetTheStoredStateOfItsFormerAdmission() {
+    writeNote("p1", "replaced");
+    runPass();
+    cluster.assignPatient("p1", SOUTH);
+    cluster.writeRecords(SOUTH, "p1", Operation.update("chart", createMarkedField("returned")));
+    cluster.assignPatient("p1", NORTH);
+    // For this member, a late arrival is part of a bundle.
+    IntStream.rangeClosed(0, PATIENT_COUNT).forEach(_ -> writeNote("p2", "second"));
+    cluster.setMembership(NORTH, NEW_MEMBER, true);
+
+    for (Author author : List.of(NURSE, NEW_MEMBER)) {
+      assertThat(buildFirstSync(author).markers).containsExactly("returned", "second");
+    }
+  }
+
+  @Test
+  void sweepDeletesTheBundlesAndDropsThoseOfARunningStep() {
+    writeNote("p1", "purged");
+    runPass();
+    Team team = cluster.getTeam(NORTH);
+    cluster.purgePatient("p1");
+    team.startScrub();
+    leader.writeCheckpoint();
+    assertThat(findBundleMarkers()).isEmpty();
+
+    BundlePass pass = team.getBundles().startPass();
+    BundlePass.Step step = pass.planStep();
+    List<Payload> payloads = step.buildBundles(leader.getStore());
+    team.startScrub();
+    pass.finishStep(step, payloads);
+    leader.writeCheckpoint();
+    assertThat(findBundleMarkers()).isEmpty();
+
+    runPass();
+    assertThat(findBundleMarkers()).containsExactly("second");
+  }
+
+  @Test
+  void smallPagesTakePartsOfTheStoredBundles() {
+    runPass();
+    writeNote("p1", "third");
+    reader.setPageBytes(500);
+
+    assertThat(describeEvents(reader.pullAll()))
+        .hasSize(2 + PATIENT_COUNT)
+        .doesNotHaveDuplicates()
+        .contains("state p1 v2", "change p1 v3");
   }
 
   @Test
@@ -121,44 +213,35 @@ final class StoredStateTest {
   }
 
   @Test
-  void resyncBehindTheHorizonSkipsNoChangeThatTheImageLacks() {
+  void resyncBehindTheHorizonSkipsNoChangeThatTheBundleLacks() {
     reader.pullAll();
     runPass();
     writeNote("p1", "truncated");
+    writeNote("p10", "truncated");
     cluster.truncateFeed(NORTH);
 
     assertThat(describeEvents(reader.pullAll()))
-        .containsExactly("resync TOMBSTONE_HORIZON_PASSED", "state p1 v3");
+        .containsExactly("resync TOMBSTONE_HORIZON_PASSED", "state p1 v3", "state p10 v3");
   }
 
   @Test
   void passIsDueBeforeTheReplayOutweighsTheStates() {
+    StoredBundles bundles = cluster.getTeam(NORTH).getBundles();
     runPass();
-    assertThat(cluster.getTeam(NORTH).isFoldPassDue()).isFalse();
-    // A long feed, of which the later changes are a small part.
-    IntStream.range(0, 20).forEach(_ -> writeToAll("second"));
-    runPass();
+    assertThat(bundles.isPassDue(Staleness.MODERATE)).isFalse();
 
     overwriteHotPatient(1_000);
-    assertThat(cluster.getTeam(NORTH).isFoldPassDue()).isTrue();
-    assertThat(describeEvents(reader.pullAll())).contains("state p1 v22");
+    assertThat(bundles.isPassDue(Staleness.MODERATE)).isTrue();
+    assertThat(bundles.isPassDue(Staleness.SEVERE)).isFalse();
+
+    overwriteHotPatient(1_000);
+    assertThat(bundles.isPassDue(Staleness.SEVERE)).isTrue();
+    assertThat(describeEvents(reader.pullAll())).contains("state p2 v2", "change p1 v3");
 
     overwriteHotPatient(2_000);
     assertThat(describeEvents(cluster.createReader(NORTH).pullAll()))
         .hasSize(1 + PATIENT_COUNT)
-        .contains("state p1 v3022");
-  }
-
-  @Test
-  void restartAfterAPassBuffersNoFoldedEntryAgain() {
-    leader.writeCheckpointWithoutFlush();
-    runPass();
-    leader.reloadPartition();
-    writeNote("p1", "third");
-    leader.writeCheckpoint();
-    cluster.truncateFeed(NORTH);
-
-    assertThat(describeEvents(reader.pullAll())).contains("state p1 v3");
+        .contains("state p1 v4002");
   }
 
   private void overwriteHotPatient(int writeCount) {
@@ -177,14 +260,17 @@ final class StoredStateTest {
   }
 
   private void runPass() {
-    assertThat(cluster.getTeam(NORTH).isFoldPassDue()).isTrue();
-    FoldPass pass = cluster.getTeam(NORTH).startFoldPass();
-    for (boolean isLast = false; !isLast; ) {
-      FoldPass.Step step = pass.planStep();
-      pass.requestFolds(step);
-      leader.writeCheckpointWithoutFlush();
-      isLast = step.isLast();
-    }
+    leader.writeCheckpoint();
+    leader.runBundlePass(cluster.getTeam(NORTH));
+    leader.writeCheckpointWithoutFlush();
+  }
+
+  private Set<String> findBundleMarkers() {
+    return MarkerScanner.findMarkers(
+        sink ->
+            leader
+                .getStore()
+                .scanPrefix(Table.STATE_BUNDLE.getPrefix(), (_, value) -> sink.accept(value)));
   }
 
   private BuiltStates buildFirstSync(Author author) {
@@ -192,22 +278,29 @@ final class StoredStateTest {
   }
 
   private BuiltStates buildStates(TestReplica replica, Author author, StartPosition start) {
-    Team team = replica.getPartition().findTeam(NORTH.name());
-    PagePlanner.Budget budget =
-        new PagePlanner.Budget(
-            Limits.DEFAULT_PAGE_BYTES, Limits.DEFAULT_PAGE_BYTES, SizeEstimator.BINARY);
-    List<PagePlan.Part> parts =
-        new PagePlanner(replica.getPartition(), team, author, budget).planPage(start).parts();
     int[] scanCount = {0};
     Store store = new ObservedStore(replica.getStore(), () -> scanCount[0]++, _ -> {});
     Set<String> markers = new TreeSet<>();
-    for (PagePlan.Part part : parts) {
-      if (part instanceof PagePlan.SharedFrame frame
-          && frame.payload() instanceof StateBuild build) {
-        Payload payload = build.createJob(null).work().apply(store);
-        markers.addAll(MarkerScanner.findMarkers(payload.toArray()));
-      }
+    for (SharedBuild<Payload> build : planStates(replica, author, start)) {
+      Payload payload = build.createJob(null).work().apply(store);
+      markers.addAll(MarkerScanner.findMarkers(payload.toArray()));
     }
     return new BuiltStates(scanCount[0], markers);
+  }
+
+  private List<SharedBuild<Payload>> planStates(
+      TestReplica replica, Author author, StartPosition start) {
+    Team team = replica.getPartition().findTeam(NORTH.name());
+    PagePlanner.Budget budget =
+        new PagePlanner.Budget(
+            Limits.DEFAULT_PAGE_BYTES, Limits.DEFAULT_PAGE_BYTES, SizeEstimator.BINARY, true);
+    return new PagePlanner(replica.getPartition(), team, author, budget)
+        .planPage(start).parts().stream()
+            .flatMap(
+                part ->
+                    part instanceof PagePlan.SharedFrame frame && frame.type() != Frame.Type.CHANGES
+                        ? Stream.of(frame.payload())
+                        : Stream.empty())
+            .toList();
   }
 }

@@ -16,7 +16,6 @@ import io.epochsync.core.command.WriteOutcome;
 import io.epochsync.core.model.Author;
 import io.epochsync.core.model.TeamRef;
 import io.epochsync.core.store.Checkpoint;
-import io.epochsync.core.team.Team;
 import io.epochsync.core.testing.PatientModel;
 import io.epochsync.core.testing.TestCluster;
 import io.epochsync.core.testing.TestReader;
@@ -83,10 +82,7 @@ final class RandomHistoryTest {
         switch (random.nextInt(7)) {
           case 0 -> replica.getPartition().getSegments().requestFlush();
           case 1 -> replica.getPartition().getSegments().releaseMemory(1);
-          case 2 ->
-              replica.getPartition().getTeams().stream()
-                  .map(Team::startFoldPass)
-                  .forEach(pass -> pass.requestFolds(pass.planStep()));
+          case 2 -> replica.getPartition().getTeams().forEach(replica::runBundlePass);
           default -> replica.trimCaches();
         }
         checkpoint = replica.getPartition().captureCheckpoint();

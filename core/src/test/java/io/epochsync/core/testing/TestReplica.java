@@ -26,6 +26,7 @@ import io.epochsync.core.store.InMemoryStore;
 import io.epochsync.core.store.Prefetch;
 import io.epochsync.core.store.StateCaches;
 import io.epochsync.core.team.BuildCache;
+import io.epochsync.core.team.BundlePass;
 import io.epochsync.core.team.Removal;
 import io.epochsync.core.team.SharedBuild;
 import io.epochsync.core.team.SizeEstimator;
@@ -113,6 +114,14 @@ public final class TestReplica implements BuildCache, PartitionListener {
     checkpoint.finish();
   }
 
+  /** Adds the bundles of {@code team} to the next checkpoint. */
+  public void runBundlePass(Team team) {
+    for (BundlePass pass = team.getBundles().startPass(); !pass.hasEnded(); ) {
+      BundlePass.Step step = pass.planStep();
+      pass.finishStep(step, step.buildBundles(store));
+    }
+  }
+
   /** Restarts from the last checkpoint and the log. */
   public void reloadPartition() {
     cache.clear();
@@ -137,7 +146,7 @@ public final class TestReplica implements BuildCache, PartitionListener {
                 partition,
                 partition.findTeam(team),
                 reader,
-                new PagePlanner.Budget(pageBytes, pageBytes, SizeEstimator.BINARY)));
+                new PagePlanner.Budget(pageBytes, pageBytes, SizeEstimator.BINARY, true)));
     List<Supplier<Frame>> frames = plan.parts().stream().map(this::prepareFrame).toList();
     var image = plan.chunk() == null ? null : prepareBuild(plan.chunk().image());
     return () -> {

@@ -315,6 +315,9 @@ final class SyncRoutes {
     if (request.acceptsOnlyOutdatedFrames()) {
       return SyncService.PageEncoding.OUTDATED;
     }
+    if (request.acceptsBundles()) {
+      return SyncService.PageEncoding.BUNDLED;
+    }
     return request.acceptsFrames()
         ? SyncService.PageEncoding.BINARY
         : SyncService.PageEncoding.JSON;

@@ -402,7 +402,7 @@ public record NodeConfig(
 
   /** Thread counts. A count of 0 is derived from the available processors. */
   public record Threads(
-      int shards, int http, int workers, @Nullable Boolean reserveCore, boolean idleFolds) {
+      int shards, int http, int workers, @Nullable Boolean reserveCore, boolean storeBundles) {
     /** HTTP threads, workers and the collector need as many cores as the state threads. */
     private static final int CORES_PER_SHARD = 2;
 

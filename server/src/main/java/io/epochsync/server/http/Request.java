@@ -11,6 +11,7 @@ import io.epochsync.server.auth.Principal;
 import io.epochsync.server.json.Parameters;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +33,8 @@ public record Request(
     byte[] body,
     @Nullable AdminCall call,
     BooleanSupplier isAbandoned) {
+  private static final Pattern BUNDLES_MEDIA_RANGE =
+      Pattern.compile(Pattern.quote(Frame.MEDIA_TYPE) + " *; *bundles=1\\b");
   private static final int DEFAULT_LIMIT = 1000;
   private static final int MAX_LIMIT = 10_000;
 
@@ -55,6 +58,10 @@ public record Request(
 
   public boolean acceptsOnlyOutdatedFrames() {
     return acceptsFrames() && !acceptHeader.contains(Frame.MEDIA_TYPE);
+  }
+
+  public boolean acceptsBundles() {
+    return BUNDLES_MEDIA_RANGE.matcher(acceptHeader).find();
   }
 
   Request withCall(AdminCall newCall) {

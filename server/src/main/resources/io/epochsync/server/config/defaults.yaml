@@ -43,4 +43,4 @@ threads:
   shards: 0
   http: 0
   workers: 0
-  idleFolds: true
+  storeBundles: true

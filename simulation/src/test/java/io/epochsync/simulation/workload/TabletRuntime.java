@@ -164,7 +164,7 @@ final class TabletRuntime implements Transport, Scheduler {
               node,
               author,
               parsePull(request),
-              SyncService.PageEncoding.BINARY,
+              SyncService.PageEncoding.BUNDLED,
               new PageReceiver(handler));
       socket.setSpeed(choices.drawSpeed(isLinkFaulty.getAsBoolean() ? 0.3 : 0));
       return socket::resetConnection;

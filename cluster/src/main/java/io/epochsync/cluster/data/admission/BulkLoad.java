@@ -18,6 +18,13 @@ public record BulkLoad(
         || hasWaitingReaders.getAsBoolean();
   }
 
+  /** Returns whether a resync is being built, or any pages have recently had to wait. */
+  public boolean hasWaitingPages() {
+    return changePages.wasRecentlyBusy()
+        || resyncPages.getRunningWeight() > 0
+        || hasWaitingReaders.getAsBoolean();
+  }
+
   /** Returns whether the pushes or changes of returning tablets have recently had to wait. */
   public boolean hasWaitingCatchUps() {
     return bulkWrites.hasPushBacklog() || changePages.wasRecentlyBusy();

@@ -34,9 +34,9 @@ public record DataPlaneConfig(
    *
    * @param retention how long feeds keep their changes
    * @param sweepDelay purges within this time share one automatic sweep
-   * @param foldsWhenIdle whether spare CPU time keeps images recent enough for resyncs
+   * @param storesBundles whether replicas store their teams' states for resyncs
    */
-  public record Maintenance(Duration retention, Duration sweepDelay, boolean foldsWhenIdle) {
+  public record Maintenance(Duration retention, Duration sweepDelay, boolean storesBundles) {
     static final Maintenance DEFAULT =
         new Maintenance(Duration.ofDays(14), Duration.ofMinutes(15), true);
   }

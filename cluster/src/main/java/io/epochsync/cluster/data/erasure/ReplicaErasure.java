@@ -65,7 +65,7 @@ final class ReplicaErasure {
     for (String name : task.teams()) {
       Team team = state.findTeam(name);
       if (team != null) {
-        scrubs.add(team.getFeed().startScrub()::captureBatch);
+        scrubs.add(team.startScrub()::captureBatch);
       }
     }
     CompletableFuture<Void> completion = new CompletableFuture<>();

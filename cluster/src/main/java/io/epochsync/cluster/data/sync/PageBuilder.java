@@ -119,17 +119,17 @@ final class PageBuilder {
     };
   }
 
-  /** A whole block gets a job of its own, because it takes as long as many states or slices. */
+  /** A block or a bundle takes as long as many states or slices, so it gets a job of its own. */
   private CompletableFuture<Optional<PageFrame>> loadFrame(
       PagePlan.Part part, SharedBuilds.Batch<Payload> batch, EventLoop.Priority priority) {
     if (!(part instanceof PagePlan.SharedFrame shared)) {
       return completedFuture(Optional.ofNullable(findFrame(part)));
     }
-    boolean isWholeBlock =
-        shared.type() == Frame.Type.CHANGES
+    boolean isLong =
+        shared.type() != Frame.Type.STATE
             && shared.payload().getRetention() != SharedBuild.Retention.SHORT;
     CompletableFuture<Optional<SharedBuild.Stamped<Payload>>> payload =
-        isWholeBlock
+        isLong
             ? builds.load(replica.store, shared.payload(), priority)
             : batch.load(shared.payload());
     return payload.thenApply(built -> built.map(value -> createFrame(shared, value)));

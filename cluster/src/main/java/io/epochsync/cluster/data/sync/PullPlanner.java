@@ -1,6 +1,7 @@
 package io.epochsync.cluster.data.sync;
 
 import io.epochsync.cluster.api.PageClass;
+import io.epochsync.cluster.api.SyncService;
 import io.epochsync.cluster.data.admission.AdmissionQueue;
 import io.epochsync.cluster.data.fence.PageMemory;
 import io.epochsync.consensus.runtime.EventLoop;
@@ -151,7 +152,11 @@ final class PullPlanner {
         state,
         team,
         reader,
-        new PagePlanner.Budget(Math.min(maxBytes, targetBytes), maxBytes, getEstimator()));
+        new PagePlanner.Budget(
+            Math.min(maxBytes, targetBytes),
+            maxBytes,
+            getEstimator(),
+            pull.encoding() == SyncService.PageEncoding.BUNDLED));
   }
 
   private SizeEstimator getEstimator() {

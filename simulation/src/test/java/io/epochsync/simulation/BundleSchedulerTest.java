@@ -1,0 +1,121 @@
+package io.epochsync.simulation;
+
+import static io.epochsync.core.testing.MarkerScanner.createMarkedField;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochsync.cluster.api.SyncService;
+import io.epochsync.cluster.data.replica.PartitionReplica;
+import io.epochsync.core.patient.ContentSizes;
+import io.epochsync.core.store.Table;
+import io.epochsync.core.team.StoredBundles;
+import io.epochsync.core.testing.TestReader;
+import io.epochsync.protocol.Limits;
+import io.epochsync.protocol.Mutation;
+import io.epochsync.protocol.Operation;
+import io.epochsync.protocol.Operations;
+import io.epochsync.simulation.cluster.ClusterShape;
+import io.epochsync.simulation.cluster.SimulatedCluster;
+import io.epochsync.simulation.cluster.SimulatedNode;
+import io.epochsync.simulation.workload.DirectReader;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/**
+ * A first sync shows whether a replica has stored bundles: its states then precede a replayed
+ * change.
+ */
+final class BundleSchedulerTest {
+  private static final int PATIENT_COUNT = 16;
+
+  private final Scenario scenario =
+      new Scenario(
+          new ClusterShape(
+              3, 1, 3, 1 << 20, 1L << 30, Long.MAX_VALUE, 300_000, new ContentSizes(16 << 10), 1));
+
+  @BeforeEach
+  void importPatients() {
+    IntStream.range(0, PATIENT_COUNT)
+        .forEach(index -> scenario.importPatient("p" + index, "north"));
+  }
+
+  @Test
+  void everyIdleReplicaStoresBundlesAndKeepsThemAcrossARestart() {
+    writeRounds(40);
+    scenario.scheduler.runFor(65_000);
+    scenario.otherNode.killProcess();
+    scenario.otherNode.startProcess();
+    writeToPatients(1, "last");
+    scenario.scheduler.runFor(10_000);
+
+    for (SimulatedNode node : List.of(scenario.leader, scenario.otherNode)) {
+      assertThat(countBundles(node.listPartitionReplicas().getFirst())).isPositive();
+    }
+    assertThat(pullFirstPatient(scenario.otherNode))
+        .containsExactly("state p0 v40", "change p0 v41");
+  }
+
+  @Test
+  void underBulkLoadOnlyTheLeaderReplacesOutdatedBundles() {
+    scenario.overloadNode(scenario.otherNode, 10_000);
+    scenario.scheduler.runFor(2_000);
+    writeRounds(40);
+    scenario.overloadNode(scenario.leader, 10_000);
+    scenario.scheduler.runFor(5_000);
+
+    assertThat(isOutdated(scenario.leader)).isFalse();
+    scenario.scheduler.runFor(20_000);
+    assertThat(isOutdated(scenario.otherNode)).isTrue();
+
+    scenario.scheduler.runFor(60_000);
+    assertThat(isOutdated(scenario.otherNode)).isFalse();
+  }
+
+  static int countBundles(PartitionReplica replica) {
+    int[] count = {0};
+    replica
+        .getState()
+        .store
+        .getRows()
+        .scanPrefix(Table.STATE_BUNDLE.getPrefix(), (_, _) -> count[0]++);
+    return count[0];
+  }
+
+  private static boolean isOutdated(SimulatedNode node) {
+    return node.listPartitionReplicas()
+        .getFirst()
+        .getState()
+        .findTeam("north")
+        .getBundles()
+        .isPassDue(StoredBundles.Staleness.SEVERE);
+  }
+
+  private void writeRounds(int roundCount) {
+    for (int round = 0; round < roundCount; round++) {
+      writeToPatients(PATIENT_COUNT, "round" + round + "-");
+    }
+  }
+
+  private void writeToPatients(int patientCount, String marker) {
+    Operations operations = Operations.of(Operation.update("chart", createMarkedField(marker)));
+    scenario.awaitResult(
+        scenario.cluster.pushMutations(
+            scenario.leader,
+            SimulatedCluster.ADMINISTRATOR,
+            IntStream.range(0, patientCount)
+                .mapToObj(index -> Mutation.of(marker + index, "p" + index, operations))
+                .toList()));
+  }
+
+  private List<String> pullFirstPatient(SimulatedNode node) {
+    DirectReader reader = new DirectReader(scenario.cluster, Scenario.NURSE, "north");
+    scenario.awaitResult(
+        reader
+            .startPull(node, Limits.DEFAULT_PAGE_BYTES, SyncService.PageEncoding.BUNDLED, false)
+            .end());
+    return TestReader.describeEvents(reader.takeEvents()).stream()
+        .filter(event -> event.contains(" p0 "))
+        .toList();
+  }
+}
