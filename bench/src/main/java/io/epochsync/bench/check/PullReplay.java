@@ -14,9 +14,11 @@ import io.epochsync.protocol.Page;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,7 +59,7 @@ final class PullReplay implements PullLog.Visitor {
   private final List<Event> pageEvents = new ArrayList<>();
   private final List<Completion> completions = new ArrayList<>();
   private Event.ResyncReason scanReason = Event.ResyncReason.ACCESS_GAINED;
-  private @Nullable String gainedPatient;
+  private final Set<String> gainedPatients = new HashSet<>();
   private Event.@Nullable Priority priorityEvent;
   private long sentMicros;
   private boolean isRequestComplete;
@@ -231,9 +233,11 @@ final class PullReplay implements PullLog.Visitor {
     }
     if (notice instanceof Event.Resync resync) {
       countResync(Metrics.RESYNCS, resync.reason(), 1);
-      gainedPatient = resync.patient();
-      if (gainedPatient == null) {
+      if (resync.patient() == null) {
+        gainedPatients.clear();
         scanReason = resync.reason();
+      } else {
+        gainedPatients.add(resync.patient());
       }
     } else if (isFollower && priorityEvent == null) {
       TeamPatient removed =
@@ -262,7 +266,7 @@ final class PullReplay implements PullLog.Visitor {
 
   private void checkState(TeamPatient patient, FrameSummary.State state) {
     Event.ResyncReason reason =
-        patient.id().equals(gainedPatient) ? Event.ResyncReason.ACCESS_GAINED : scanReason;
+        gainedPatients.contains(patient.id()) ? Event.ResyncReason.ACCESS_GAINED : scanReason;
     if (priorityEvent == null) {
       countResync(Metrics.RESYNC_RECORDS, reason, state.recordCount());
     }

@@ -2,7 +2,6 @@ package io.epochsync.core.page;
 
 import io.epochsync.core.cursor.Cursor;
 import io.epochsync.core.cursor.StartPosition;
-import io.epochsync.core.memory.Payload;
 import io.epochsync.core.model.Author;
 import io.epochsync.core.partition.Partition;
 import io.epochsync.core.patient.PatientCopy;
@@ -18,7 +17,6 @@ import io.epochsync.core.team.Team;
 import io.epochsync.protocol.Event;
 import io.epochsync.protocol.Event.ResyncReason;
 import io.epochsync.protocol.Frame;
-import io.epochsync.protocol.Limits;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -86,30 +84,6 @@ public final class PagePlanner {
     // JSON decodes every state anyway, and its changes are large.
     allowsReplay = budget.estimator == SizeEstimator.BINARY;
     member = Objects.requireNonNull(team.findMember(reader.user()));
-  }
-
-  /**
-   * Returns the states that cursors from the horizon on have gained after {@code accessEpoch},
-   * newest first, up to about {@code maxBytes}.
-   */
-  public static List<SharedBuild<Payload>> listGainedStates(
-      Team team, long accessEpoch, long maxBytes) {
-    List<PatientCopy> copies =
-        team.streamLoadedAdmissions()
-            .takeWhile(copy -> copy.getAdmission().epoch() > accessEpoch)
-            .takeWhile(copy -> copy.getAdmission().offset() > team.getFeed().getHorizon())
-            .filter(copy -> copy.getRecordBytesBound() <= Limits.DEFAULT_PAGE_BYTES)
-            .limit(MAX_VISITED_COPIES)
-            .toList();
-    List<SharedBuild<Payload>> states = new ArrayList<>();
-    long byteCount = 0;
-    for (PatientCopy copy : copies) {
-      byteCount += SizeEstimator.BINARY.estimateBytes(copy.getRecordBytesBound(), 1);
-      if (byteCount <= maxBytes) {
-        states.add(new StateBuild(team, copy, copy.getAdmission().offset(), false));
-      }
-    }
-    return states;
   }
 
   public PagePlan planPage(StartPosition start) {
@@ -376,7 +350,7 @@ public final class PagePlanner {
     return true;
   }
 
-  /** Returns how many of the first {@code copies} one call of {@link #planBundle} can take. */
+  /** Returns how many of the first {@code copies} one bundle can take. */
   private int countWholeStates(List<PatientCopy> copies) {
     if (!budget.acceptsBundles || partialState != null) {
       return 0;
@@ -398,14 +372,12 @@ public final class PagePlanner {
 
   /** As {@link #planState}, for all or none of {@code copies}, which belong to {@code group}. */
   private boolean planBundle(BundleGroup group, List<PatientCopy> copies, Runnable advance) {
-    long byteCount = copies.stream().mapToLong(this::estimateStateBytes).sum();
-    if (hasRecordData && plannedBytes + byteCount > getBundlePageBytes()) {
+    if (!tryReserveBundle(copies)) {
       return false;
     }
     StoredBundles bundles = team.getBundles();
     List<PatientCopy> bundled = new ArrayList<>();
     for (PatientCopy copy : copies) {
-      statePatients.add(copy.getPatient());
       if (bundles.isBundled(copy, offset)) {
         bundled.add(copy);
       } else {
@@ -417,9 +389,19 @@ public final class PagePlanner {
           new PagePlan.SharedFrame(
               Frame.Type.BUNDLE, 0, bundles.createBuild(group, bundled, offset)));
     }
+    advance.run();
+    return true;
+  }
+
+  /** Adds {@code copies} to the size and the scope of the page, if they fit. */
+  private boolean tryReserveBundle(List<PatientCopy> copies) {
+    long byteCount = copies.stream().mapToLong(this::estimateStateBytes).sum();
+    if (hasRecordData && plannedBytes + byteCount > getBundlePageBytes()) {
+      return false;
+    }
     hasRecordData = true;
     plannedBytes += byteCount;
-    advance.run();
+    copies.forEach(copy -> statePatients.add(copy.getPatient()));
     return true;
   }
 
@@ -431,24 +413,51 @@ public final class PagePlanner {
   }
 
   private boolean planGains() {
-    if (gainEpoch < accessEpoch) {
-      for (var copies = team.streamCopiesAdmittedAfter(gainEpoch).iterator(); copies.hasNext(); ) {
-        PatientCopy copy = copies.next();
-        long epoch = copy.getAdmission().epoch();
-        Event.Resync resync =
-            new Event.Resync(
-                ResyncReason.ACCESS_GAINED,
-                copy.getPatient(),
-                "admitted at access epoch " + epoch + ", after the cursor's " + gainEpoch);
-        if (!planState(copy, resync, () -> gainEpoch = epoch)
-            || ++visitedCopyCount >= MAX_VISITED_COPIES) {
-          return false;
-        }
+    while (gainEpoch < accessEpoch) {
+      List<PatientCopy> window = GainedStates.listNextWindow(team, gainEpoch);
+      if (window.isEmpty()) {
+        break;
+      }
+      visitedCopyCount += window.size();
+      if (!planWindow(window) || visitedCopyCount >= MAX_VISITED_COPIES) {
+        return false;
       }
     }
     gainEpoch = accessEpoch;
     partialState = null;
     return true;
+  }
+
+  /** Returns whether all gained patients of {@code window} fit in the page. */
+  private boolean planWindow(List<PatientCopy> window) {
+    if (GainedStates.isBundled(team, window, gainEpoch)
+        && countWholeStates(window) == window.size()) {
+      if (!tryReserveBundle(window)) {
+        return false;
+      }
+      addNotices(window.stream().<Event>map(this::createGainResync).toList());
+      parts.add(
+          new PagePlan.SharedFrame(
+              Frame.Type.BUNDLE, 0, team.getBundles().createGainBuild(window, offset)));
+      gainEpoch = window.getLast().getAdmission().epoch();
+      return true;
+    }
+    for (PatientCopy copy : window) {
+      if (!planState(copy, createGainResync(copy), () -> gainEpoch = copy.getAdmission().epoch())) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private Event.Resync createGainResync(PatientCopy copy) {
+    return new Event.Resync(
+        ResyncReason.ACCESS_GAINED,
+        copy.getPatient(),
+        "admitted at access epoch "
+            + copy.getAdmission().epoch()
+            + ", after the cursor's "
+            + gainEpoch);
   }
 
   /**

@@ -2,9 +2,8 @@ package io.epochsync.core.team;
 
 import io.epochsync.core.memory.Payload;
 import io.epochsync.core.model.RecordCodec;
-import io.epochsync.core.patient.ContentSnapshot;
 import io.epochsync.core.patient.PatientCopy;
-import io.epochsync.core.patient.PatientImage;
+import io.epochsync.core.patient.StateSource;
 import io.epochsync.core.store.Store;
 import io.epochsync.protocol.Event;
 import io.epochsync.protocol.StateBundle;
@@ -30,6 +29,7 @@ final class BundleBuild implements SharedBuild<Payload> {
 
   final List<Long> admissionEpochs;
 
+  private final Retention retention;
   private final List<PatientCopy> copies;
   private final byte @Nullable [] rowKey;
 
@@ -43,11 +43,16 @@ final class BundleBuild implements SharedBuild<Payload> {
   private record Key(Object teamIdentity, List<Long> admissionEpochs, long purgeEndOffset) {}
 
   private record Source(
-      String patient, long admissionEpoch, long requiredOffset, ContentSnapshot snapshot) {}
+      String patient, long admissionEpoch, long requiredOffset, StateSource state) {}
 
   /** {@code rowKey} is that of a stored bundle which can have some of the states, or null. */
   BundleBuild(
-      Object teamIdentity, List<PatientCopy> copies, byte @Nullable [] rowKey, long resumeOffset) {
+      Object teamIdentity,
+      List<PatientCopy> copies,
+      byte @Nullable [] rowKey,
+      long resumeOffset,
+      Retention retention) {
+    this.retention = retention;
     this.copies = copies;
     this.rowKey = rowKey;
     this.resumeOffset = resumeOffset;
@@ -73,7 +78,7 @@ final class BundleBuild implements SharedBuild<Payload> {
 
   @Override
   public Retention getRetention() {
-    return Retention.SPARE;
+    return retention;
   }
 
   @Override
@@ -86,7 +91,7 @@ final class BundleBuild implements SharedBuild<Payload> {
                         copy.getPatient(),
                         copy.getAdmission().epoch(),
                         copy.getRequiredStateOffset(resumeOffset),
-                        copy.createSnapshot()))
+                        new StateSource(copy, copy.getRequiredStateOffset(resumeOffset))))
             .toList();
     return new Job<>(resumeOffset, store -> buildPayload(sources, store));
   }
@@ -103,13 +108,7 @@ final class BundleBuild implements SharedBuild<Payload> {
         keptPatients.add(source.patient);
         continue;
       }
-      Event.State state =
-          source.snapshot.readImage(
-              store,
-              PatientImage.Scope.RECORDS,
-              image ->
-                  Event.State.ofWhole(
-                      source.patient, image.getVersion(), image.getRecords().encodeAll()));
+      Event.State state = source.state.readState(store);
       if (state == null) {
         return null;
       }

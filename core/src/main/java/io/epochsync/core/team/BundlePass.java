@@ -71,7 +71,12 @@ public final class BundlePass {
       long byteCount = copies.stream().mapToLong(PatientCopy::getRecordBytesBound).sum();
       if (!copies.isEmpty() && byteCount <= MAX_BUNDLE_BYTES) {
         BundleBuild build =
-            new BundleBuild(bundles.identity, copies, null, team.getFeed().getHeadOffset());
+            new BundleBuild(
+                bundles.identity,
+                copies,
+                null,
+                team.getFeed().getHeadOffset(),
+                SharedBuild.Retention.SPARE);
         step.builds.add(build);
         step.groupKeys.add(group.getLastPatient());
         step.jobs.add(build.createJob(null).work());

@@ -4,6 +4,7 @@ import io.epochsync.core.memory.Payload;
 import io.epochsync.core.patient.PatientCopy;
 import io.epochsync.core.store.ChangeTracker;
 import io.epochsync.core.store.Table;
+import io.epochsync.core.team.SharedBuild.Retention;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -107,7 +108,19 @@ public final class StoredBundles {
         identity,
         copies,
         isTeamSmall() ? null : createRowKey(group.getLastPatient()),
-        resumeOffset);
+        resumeOffset,
+        Retention.SPARE);
+  }
+
+  /** Returns the build of gained {@code copies}, which are in the order of their admission. */
+  public SharedBuild<Payload> createGainBuild(List<PatientCopy> copies, long resumeOffset) {
+    // No change precedes an admission, so all readers from before it share one stamp.
+    return new BundleBuild(
+        identity,
+        copies,
+        null,
+        Math.max(resumeOffset, copies.getFirst().getAdmission().offset()),
+        Retention.LONG);
   }
 
   /**

@@ -213,6 +213,47 @@ final class StoredStateTest {
   }
 
   @Test
+  void readersShareTheBundleOfTheArrivalsThatBothLack() {
+    reader.pullAll();
+    StartPosition earlier = new StartPosition.At(reader.getCursor());
+    admitPatients("first", 3);
+    reader.pullAll();
+    StartPosition later = new StartPosition.At(reader.getCursor());
+    admitPatients("second", 25);
+    writeNote("second10", "later");
+    leader.writeCheckpoint();
+
+    // The epochs from 609 to 624 are a whole window.
+    List<SharedBuild<Payload>> builds = planStates(leader, NURSE, later);
+    assertThat(builds).hasSize(5 + 1 + 4);
+    SharedBuild<Payload> other = planStates(leader, NURSE, earlier).get(3 + 5);
+    assertThat(other.getKey()).isEqualTo(builds.get(5).getKey());
+    assertThat(other.createJob(null).stamp()).isEqualTo(builds.get(5).getRequiredStamp());
+    assertThat(buildStates(leader, NURSE, later)).isEqualTo(new BuiltStates(0, Set.of()));
+    assertThat(describeEvents(reader.pullAll()))
+        .hasSize(2 * 25 + 1)
+        .containsSubsequence(
+            "resync second10 ACCESS_GAINED", "state second10 v0", "change second10 v1");
+  }
+
+  @Test
+  void cachedBundleOfArrivalsIsNotSentAfterARemovalOrForALaterOffset() {
+    reader.pullAll();
+    StartPosition start = new StartPosition.At(reader.getCursor());
+    admitPatients("gained", 30);
+    writeNote("gained11", "truncated");
+    assertThat(describeEvents(reader.pullAll())).contains("state gained10 v0");
+
+    cluster.assignPatient("gained10", SOUTH);
+    assertThat(pullFrom(start))
+        .contains("state gained11 v0")
+        .noneMatch(event -> event.startsWith("state gained10 "));
+
+    cluster.truncateFeed(NORTH);
+    assertThat(pullFrom(start)).contains("state gained11 v1");
+  }
+
+  @Test
   void resyncBehindTheHorizonSkipsNoChangeThatTheBundleLacks() {
     reader.pullAll();
     runPass();
@@ -242,6 +283,17 @@ final class StoredStateTest {
     assertThat(describeEvents(cluster.createReader(NORTH).pullAll()))
         .hasSize(1 + PATIENT_COUNT)
         .contains("state p1 v4002");
+  }
+
+  private void admitPatients(String prefix, int count) {
+    IntStream.range(0, count).forEach(index -> cluster.assignPatient(prefix + index, NORTH));
+    leader.writeCheckpoint();
+  }
+
+  private List<String> pullFrom(StartPosition start) {
+    TestReader other = cluster.createReader(NORTH);
+    other.setPosition(start);
+    return describeEvents(other.pullAll());
   }
 
   private void overwriteHotPatient(int writeCount) {

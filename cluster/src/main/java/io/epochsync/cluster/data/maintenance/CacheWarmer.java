@@ -8,7 +8,7 @@ import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.memory.Payload;
 import io.epochsync.core.model.PartitionTable;
-import io.epochsync.core.page.PagePlanner;
+import io.epochsync.core.page.GainedStates;
 import io.epochsync.core.partition.Partition;
 import io.epochsync.core.team.SealedBlocks;
 import io.epochsync.core.team.SharedBuild;
@@ -245,7 +245,7 @@ public final class CacheWarmer {
     Deque<SharedBuild<Payload>> missing = new ArrayDeque<>();
     if (target.group.isLed) {
       missing.addAll(
-          PagePlanner.listGainedStates(
+          GainedStates.listBuilds(
               team,
               led.isInReassignmentBurst ? target.newerBlocksEpoch : -1,
               (long) (budgetBytes * STATE_FRACTION / Math.max(1, led.targets.size()))));
