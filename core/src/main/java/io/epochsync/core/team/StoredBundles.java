@@ -80,7 +80,11 @@ public final class StoredBundles {
     if ((acceptsBundles || summary.equals(NO_PASS))
         && !isFarAfterPass(member.joinOffset())
         && !hasStaleness(Staleness.UNUSABLE)) {
-      return Math.max(summary.offset, member.joinOffset());
+      if (member.joinOffset() <= summary.offset) {
+        return summary.offset;
+      }
+      // The members who joined after the pass share their builds.
+      return isFarAfterPass(lastJoinOffset) ? member.joinOffset() : lastJoinOffset;
     }
     if (recentOffset < feed.getHorizon()
         || head - recentOffset > MAX_SHARED_CHANGES_PER_PATIENT * team.getPatientCount()) {
@@ -99,6 +103,11 @@ public final class StoredBundles {
             || isTeamSmall()
             || isFarAfterPass(resumeOffset)
             || copy.getImageEndOffset() < copy.getRequiredStateOffset(resumeOffset));
+  }
+
+  /** Returns whether a scan that continues at {@code resumeOffset} builds few states. */
+  public boolean hasBundlesFor(long resumeOffset) {
+    return !summary.equals(NO_PASS) && !isFarAfterPass(resumeOffset);
   }
 
   /** Returns the build of {@code copies}, which belong to {@code group}. */
@@ -124,16 +133,16 @@ public final class StoredBundles {
   }
 
   /**
-   * Returns whether the bundles have reached {@code staleness}. Many access changes, or a new
-   * member for whom they are too old, count as {@link Staleness#MODERATE}.
+   * Returns whether the bundles have reached {@code staleness}, or are too old for a new member,
+   * who is going to need a resync. Many access changes count as {@link Staleness#MODERATE}.
    */
   public boolean isPassDue(Staleness staleness) {
     return !isTeamSmall()
         && team.getPatientCount() > 0
         && (hasStaleness(staleness)
+            || isFarAfterPass(lastJoinOffset)
             || (staleness == Staleness.MODERATE
-                && (isFarAfterPass(lastJoinOffset)
-                    || team.getAccessEpoch() - summary.accessEpoch > team.getPatientCount() / 8)));
+                && team.getAccessEpoch() - summary.accessEpoch > team.getPatientCount() / 8));
   }
 
   /** Deletes the bundles of the last pass. Resyncs can use the new ones before the pass ends. */

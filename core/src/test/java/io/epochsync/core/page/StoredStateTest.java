@@ -89,6 +89,19 @@ final class StoredStateTest {
   }
 
   @Test
+  void grantMakesAPassDueOnlyIfMostStoredStatesPrecedeIt() {
+    StoredBundles bundles = cluster.getTeam(NORTH).getBundles();
+    runPass();
+    writeNote("p1", "third");
+    cluster.setMembership(NORTH, NEW_MEMBER, true);
+    assertThat(bundles.isPassDue(Staleness.SEVERE)).isFalse();
+
+    writeToAll("third");
+    cluster.setMembership(NORTH, new Author("third", "tablet"), true);
+    assertThat(bundles.isPassDue(Staleness.SEVERE)).isTrue();
+  }
+
+  @Test
   void firstSyncAfterAnImportSendsTheImagesAndReplaysTheFeed() {
     leader.writeCheckpoint();
 

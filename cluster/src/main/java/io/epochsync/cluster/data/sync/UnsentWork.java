@@ -1,5 +1,6 @@
 package io.epochsync.cluster.data.sync;
 
+import io.epochsync.core.cursor.Cursor;
 import io.epochsync.core.cursor.StartPosition;
 import io.epochsync.core.page.PagePlan;
 import io.epochsync.core.team.Team;
@@ -29,7 +30,7 @@ final class UnsentWork {
   /** Records that {@code plan}, which starts at {@code position}, is the next page. */
   void recordPlan(Team team, StartPosition position, PagePlan plan) {
     if (plan.isResync()) {
-      states.setUnsentEventCount(estimateUnsentStates(team));
+      states.setUnsentEventCount(estimateUnsentStates(team, plan.cursor()));
     } else {
       changes.setUnsentEventCount(countUnsentChanges(team, position));
     }
@@ -44,7 +45,8 @@ final class UnsentWork {
   void recordPage(Team team, StartPosition.At position, int stateCount) {
     sentStateCount = position.cursor().scan() == null ? 0 : sentStateCount + stateCount;
     changes.recordPage(countUnsentChanges(team, position));
-    states.recordPage(position.cursor().scan() == null ? 0 : estimateUnsentStates(team));
+    states.recordPage(
+        position.cursor().scan() == null ? 0 : estimateUnsentStates(team, position.cursor()));
   }
 
   void recordLastPage() {
@@ -52,8 +54,11 @@ final class UnsentWork {
     states.recordPage(0);
   }
 
-  private long estimateUnsentStates(Team team) {
-    return Math.max(1, team.getPatientCount() - sentStateCount);
+  /** A scan of stored bundles does not count, because another replica may have to build them. */
+  private long estimateUnsentStates(Team team, Cursor cursor) {
+    return team.getBundles().hasBundlesFor(cursor.offset())
+        ? 1
+        : Math.max(1, team.getPatientCount() - sentStateCount);
   }
 
   /** Returns the changes and gains after {@code position}, or 0 during a resync. */
