@@ -86,11 +86,12 @@ public final class StoredBundles {
       // The members who joined after the pass share their builds.
       return isFarAfterPass(lastJoinOffset) ? member.joinOffset() : lastJoinOffset;
     }
-    if (recentOffset < feed.getHorizon()
+    // Bundles are cached with this offset, so each later one causes another build.
+    if (recentOffset < Math.max(feed.getHorizon(), member.joinOffset())
         || head - recentOffset > MAX_SHARED_CHANGES_PER_PATIENT * team.getPatientCount()) {
       recentOffset = head;
     }
-    return Math.max(recentOffset, member.joinOffset());
+    return recentOffset;
   }
 
   /**

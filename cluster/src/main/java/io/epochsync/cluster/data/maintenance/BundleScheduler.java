@@ -146,13 +146,13 @@ public final class BundleScheduler {
   /** Returns the size of the bundles that the step has added to the next checkpoint. */
   private static CompletableFuture<Long> buildBundles(Target target, BundlePass pass) {
     return target.replica.loader.runOperation(
-        EventLoop.Priority.BULK_READ,
+        EventLoop.Priority.BACKGROUND,
         prefetch -> target.state.store.attempt(prefetch, pass::planStep),
         step ->
             target
                 .replica
                 .store
-                .runJob(EventLoop.Priority.BULK_READ, step::buildBundles)
+                .runJob(EventLoop.Priority.BACKGROUND, step::buildBundles)
                 .thenApply(payloads -> pass.finishStep(step, payloads)));
   }
 
