@@ -69,7 +69,12 @@ final class BlockWriter {
     for (int index = cursor.change; index < endChange; index++) {
       if (isAffected[patients[index]]) {
         content.addRange(cursor, index);
-        isModified |= addFilteredChange(cursor.readChange(), filter);
+        if (filter.dropsAffectedChanges()) {
+          cursor.skipTo(index + 1);
+          isModified = true;
+        } else {
+          isModified |= addFilteredChange(cursor.readChange(), filter);
+        }
       }
     }
     content.addRange(cursor, endChange);

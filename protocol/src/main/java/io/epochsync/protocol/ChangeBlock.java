@@ -26,6 +26,11 @@ public final class ChangeBlock {
     /** Returns false if every change of {@code patient} is kept as it is. */
     boolean affectsPatient(String patient);
 
+    /** Returns true if {@link #filterChange} always returns null, so that none is decoded. */
+    default boolean dropsAffectedChanges() {
+      return false;
+    }
+
     /** Returns what remains of a change of an affected patient, or null to drop it. */
     Event.@Nullable Change filterChange(Event.Change change);
   }

@@ -35,6 +35,11 @@ public final class StateBundle {
           }
 
           @Override
+          public boolean dropsAffectedChanges() {
+            return true;
+          }
+
+          @Override
           public Event.@Nullable Change filterChange(Event.Change change) {
             return null;
           }

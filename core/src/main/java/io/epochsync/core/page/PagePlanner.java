@@ -350,7 +350,10 @@ public final class PagePlanner {
     return true;
   }
 
-  /** Returns how many of the first {@code copies} one bundle can take. */
+  /**
+   * Returns how many of the first {@code copies} one bundle can take. The target size varies with
+   * the load, and readers share only equal bundles, so it does not count.
+   */
   private int countWholeStates(List<PatientCopy> copies) {
     if (!budget.acceptsBundles || partialState != null) {
       return 0;
@@ -358,7 +361,7 @@ public final class PagePlanner {
     int count = 0;
     for (long byteCount = 0; count < copies.size(); count++) {
       byteCount += estimateStateBytes(copies.get(count));
-      if (byteCount > getBundlePageBytes()) {
+      if (byteCount > budget.maxBytes) {
         break;
       }
     }

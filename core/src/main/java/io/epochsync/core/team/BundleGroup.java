@@ -33,6 +33,6 @@ public record BundleGroup(List<PatientCopy> copies) {
 
   private static boolean isBoundary(String patient) {
     long hash = patient.hashCode() * 0x9E3779B97F4A7C15L;
-    return (hash ^ (hash >>> 31)) * 0xBF58476D1CE4E5B9L >>> (Long.SIZE - BOUNDARY_BITS) == 0;
+    return ((hash ^ (hash >>> 31)) * 0xBF58476D1CE4E5B9L) >>> (Long.SIZE - BOUNDARY_BITS) == 0;
   }
 }

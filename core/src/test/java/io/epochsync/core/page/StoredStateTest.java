@@ -195,6 +195,22 @@ final class StoredStateTest {
   }
 
   @Test
+  void pagesThatShrinkUnderLoadHaveTheSameBundles() {
+    runPass();
+    StartPosition start = new StartPosition.Beginning();
+    PagePlanner.Budget shrunk =
+        new PagePlanner.Budget(1, Limits.DEFAULT_PAGE_BYTES, SizeEstimator.BINARY, true);
+
+    PagePlan plan =
+        new PagePlanner(leader.getPartition(), cluster.getTeam(NORTH), NURSE, shrunk)
+            .planPage(start);
+
+    assertThat(plan.scope().patients()).hasSizeGreaterThan(1);
+    assertThat(((PagePlan.SharedFrame) plan.parts().getLast()).payload().getKey())
+        .isEqualTo(planStates(leader, NURSE, start).getFirst().getKey());
+  }
+
+  @Test
   void smallPagesTakePartsOfTheStoredBundles() {
     runPass();
     writeNote("p1", "third");
