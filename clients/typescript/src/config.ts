@@ -2,6 +2,7 @@ import { validateConflictRules } from './protocol/conflict-rules.js';
 import type { ConflictRules } from './protocol/conflict-rules.js';
 import type { TokenClaims } from './protocol/identity.js';
 import {
+  checkIdentifier,
   checkUser,
   DEFAULT_PAGE_BYTES,
   MAX_PAGE_BYTES,
@@ -51,6 +52,8 @@ export interface ClientConfig extends Readonly<typeof DEFAULTS>, TokenClaims {
    */
   readonly user: string | undefined;
   readonly conflictRules: ConflictRules;
+  /** The names of the reference data that the client keeps current. */
+  readonly referenceCollections: readonly string[];
   /** The indexes of `query` and `watchQuery`, by name. They exist only in memory. */
   readonly indexes: IndexDefinitions;
   /** The client closes the store when it is closed or fails to open. */
@@ -71,6 +74,7 @@ export function createConfig(options: ClientOptions): ClientConfig {
     userClaim = 'sub',
     deviceClaim = 'device',
     conflictRules = {},
+    referenceCollections = [],
     indexes = {},
     store,
     fetch = globalThis.fetch.bind(globalThis),
@@ -100,6 +104,10 @@ export function createConfig(options: ClientOptions): ClientConfig {
   if (user !== undefined) {
     checkUser(user);
   }
+  if (!Array.isArray(referenceCollections)) {
+    throw new TypeError('referenceCollections must be an array of names');
+  }
+  referenceCollections.forEach((name) => checkIdentifier('referenceCollections', name));
   const config = { ...DEFAULTS };
   for (const name of Object.keys(DEFAULTS) as (keyof typeof DEFAULTS)[]) {
     const value = limits[name] ?? DEFAULTS[name];
@@ -119,6 +127,7 @@ export function createConfig(options: ClientOptions): ClientConfig {
     userClaim,
     deviceClaim,
     conflictRules: validateConflictRules(conflictRules),
+    referenceCollections: [...new Set<string>(referenceCollections)],
     indexes: validateIndexes(indexes),
     store,
     fetch,

@@ -139,7 +139,7 @@ export class UnsentWritesError extends Error {
 
   constructor(readonly writeCount: number) {
     super(
-      `the store has the only copy of ${writeCount} queued or rejected writes; sync and dismiss them first, or pass force to delete them`,
+      `the store has the only copy of ${writeCount} queued or rejected writes, or of their attachments; sync and dismiss them first, or pass force to delete them`,
     );
   }
 }

@@ -16,9 +16,12 @@ export {
 } from './errors.js';
 export type { ClientEvents, SyncProgress } from './listeners.js';
 export type { PatientView } from './local/patient-views.js';
+export type { Upload } from './local/pending-uploads.js';
+export type { ReferenceData } from './local/reference-data.js';
 export type { QueuedMutation } from './local/upload-queue.js';
 export { getWriteState } from './local/write-state.js';
 export type { WriteState } from './local/write-state.js';
+export type { AttachmentContent, AttachmentInput } from './protocol/attachment.js';
 export type { ConflictRules } from './protocol/conflict-rules.js';
 export type { Notice, RemoveReason, ResyncReason } from './protocol/events.js';
 export type { Dependency, History, ViewVersion } from './protocol/form.js';

@@ -1,3 +1,4 @@
+import type { Upload } from './local/pending-uploads.js';
 import type { Notice } from './protocol/events.js';
 import type { Mutation, MutationResult } from './protocol/mutation.js';
 
@@ -21,6 +22,10 @@ export interface ClientEvents {
   notice: { readonly team: string; readonly notice: Notice };
   /** A mutation was applied, held or rejected. */
   result: { readonly mutation: Mutation; readonly result: MutationResult };
+  /** The server has `storedBytes` of an attachment, all of it at `upload.size`, or `upload.failure` is new. */
+  upload: { readonly upload: Upload; readonly storedBytes: number };
+  /** `getReferenceData(name)` returns a new version. */
+  reference: { readonly name: string; readonly version: number };
   /** A request, the store or `getToken` failed, a gap is being repaired, or a listener threw. */
   error: unknown;
   /** @internal A write that a restored server has lost was queued again. */
@@ -40,6 +45,8 @@ export class Listeners {
     progress: new Set(),
     notice: new Set(),
     result: new Set(),
+    upload: new Set(),
+    reference: new Set(),
     error: new Set(),
     requeue: new Set(),
     uncheckedWrite: new Set(),

@@ -8,8 +8,11 @@ import type { ClientEvents } from './listeners.js';
 import { LocalDatabase } from './local/local-database.js';
 import type { LocalState } from './local/local-state.js';
 import type { PatientView } from './local/patient-views.js';
+import type { Upload } from './local/pending-uploads.js';
+import type { ReferenceData } from './local/reference-data.js';
 import type { QueuedMutation } from './local/upload-queue.js';
 import { WITHDRAWAL_REFUSED } from './local/write-state.js';
+import type { AttachmentContent } from './protocol/attachment.js';
 import { checkIdentifier, MAX_PRIORITY_PATIENTS } from './protocol/limits.js';
 import { validateEdit } from './protocol/mutation.js';
 import type { AwaitingWrite, Edit, ValidEdit } from './protocol/mutation.js';
@@ -18,6 +21,7 @@ import { QueryRunner } from './query/query-runner.js';
 import type { QueryListener } from './query/query-runner.js';
 import type { Query, QueryRow } from './query/query.js';
 import { Semaphore } from './semaphore.js';
+import { downloadAttachment } from './sync/attachment-download.js';
 import type { TeamStatus } from './sync/pull-state.js';
 import { SyncContext } from './sync/sync-context.js';
 import { SyncSession } from './sync/sync-session.js';
@@ -103,8 +107,19 @@ export class SyncClient {
   /**
    * Pushes the queued writes and pulls every team, retrying transient failures. Resolves when those
    * writes are answered and the client has everything that was acknowledged before this call.
+   *
+   * It then updates the reference data and, unless the client follows, uploads the attachments. Neither a
+   * failure nor an abort of those fails it, and a later `sync` does not wait for them to begin.
    */
-  sync({ signal }: CallOptions = {}): Promise<void> {
+  async sync({ signal }: CallOptions = {}): Promise<void> {
+    const { context, wipeCount } = this;
+    await this.syncRecords(signal);
+    if (!this.isClosed && wipeCount === this.wipeCount && context === this.context) {
+      await context.transfers.finishSync(signal);
+    }
+  }
+
+  private syncRecords(signal: AbortSignal | undefined): Promise<void> {
     const { wipeCount } = this;
     return this.syncMutex.runWithPermit(async () => {
       this.checkOpen();
@@ -141,13 +156,18 @@ export class SyncClient {
     }
     this.shouldFollow = true;
     this.context.persistentPush.enable();
+    void this.context.transfers.setFollowing(true);
     void this.updateFollowingSession();
   }
 
   /** Ends the streams and requests that `startFollowing` started. */
   async stopFollowing(): Promise<void> {
     this.shouldFollow = false;
-    await Promise.all([this.updateFollowingSession(), this.context.persistentPush.disable()]);
+    await Promise.all([
+      this.updateFollowingSession(),
+      this.context.persistentPush.disable(),
+      this.context.transfers.setFollowing(false),
+    ]);
   }
 
   /**
@@ -259,6 +279,56 @@ export class SyncClient {
     return this.runAsOwner('read', (state) => state.listVisibleWrites(patient));
   }
 
+  /** Returns the stored version of a collection of `referenceCollections`, or undefined before its first download. */
+  async getReferenceData(name: string): Promise<ReferenceData | undefined> {
+    checkIdentifier('name', name);
+    return this.runAsOwner('read', ({ reference }) => reference.readCollection(name));
+  }
+
+  /**
+   * Returns the attachment of a visible record, or undefined if there is none. It is not cached, and needs
+   * the network unless its upload from this device is pending. Throws an `ApiError` with the code
+   * `attachment_pending` until its author has uploaded it.
+   */
+  async downloadAttachment(
+    patient: string,
+    record: string,
+    options: CallOptions = {},
+  ): Promise<AttachmentContent | undefined> {
+    checkIdentifier('patient', patient);
+    checkIdentifier('record', record);
+    return downloadAttachment(
+      {
+        readState: (action) => this.runAsOwner('read', action),
+        callServer: (team, request) => this.callServer(options, request, team),
+      },
+      patient,
+      record,
+    );
+  }
+
+  /** Returns the attachments that the server may lack, in the order of their writing. */
+  listUploads(): Promise<Upload[]> {
+    return this.runAsOwner('read', ({ uploads }) => uploads.listAll());
+  }
+
+  /** Returns the bytes of an upload, to attach them again after its failure. Those of a lost patient are hidden. */
+  readUpload(key: string, record: string): Promise<Uint8Array | undefined> {
+    return this.runAsOwner('read', (state) => {
+      const upload = state.uploads
+        .listAll()
+        .find((other) => other.key === key && other.record === record);
+      return upload && state.readVisibleUpload(upload);
+    });
+  }
+
+  /** Deletes the pending attachments of the write `key` from this device, and returns whether there was one. */
+  dismissUpload(key: string): Promise<boolean> {
+    return this.runAsOwner('transact', ({ uploads }) =>
+      uploads.removeWhere((upload) => upload.key === key),
+    );
+  }
+
   /** Asks the server for the oldest 1,000 held writes of all users to `patient`. */
   async fetchAwaitingWrites(patient: string, options: CallOptions = {}): Promise<AwaitingWrite[]> {
     checkIdentifier('patient', patient);
@@ -321,7 +391,7 @@ export class SyncClient {
   /**
    * Stops all requests and erases the store, which then accepts any user and device. Each pending `sync`
    * fails. Without `force`, throws `UnsentWritesError` and erases nothing if the store has the only copy of a
-   * write: a queued or rejected one. Throws `UnverifiedWritesError` for an answered one, unless a `sync` has
+   * write: a queued or rejected one, or an attachment. Throws `UnverifiedWritesError` for an answered one, unless a `sync` has
    * succeeded in the last 10 s.
    */
   async wipe({ force = false }: { readonly force?: boolean } = {}): Promise<void> {
@@ -335,10 +405,11 @@ export class SyncClient {
     void this.syncSession?.stop(reason);
     this.callRunners.forEach((runner) => void runner.stop(reason));
     await this.syncMutex.runWithPermit(async () => {
-      await this.stopFollowing();
+      await Promise.all([this.stopFollowing(), this.context.transfers.stop()]);
       this.context.tokens.close();
       // The application can have called `startFollowing` during the wait.
       void this.context.persistentPush.disable();
+      void this.context.transfers.stop();
       this.context = new SyncContext(this.config, this.database, this.listeners);
       await this.database.wipe(force, foreignWriteCount);
     });
@@ -351,7 +422,11 @@ export class SyncClient {
     this.queries.cancelWatches();
     this.callRunners.forEach((runner) => void runner.stop(new ClientClosedError()));
     this.context.tokens.close();
-    await Promise.all([this.stopFollowing(), this.syncSession?.stop(new ClientClosedError())]);
+    await Promise.all([
+      this.stopFollowing(),
+      this.context.transfers.stop(),
+      this.syncSession?.stop(new ClientClosedError()),
+    ]);
     await this.database.close();
     this.queries.clearIndex();
   }
@@ -385,6 +460,7 @@ export class SyncClient {
   private async callServer<T>(
     { signal }: CallOptions,
     request: (transport: Transport, baseUrl: string) => Promise<T>,
+    team?: string,
   ): Promise<T> {
     await this.runAsOwner('read', () => undefined);
     this.checkOpen();
@@ -395,7 +471,7 @@ export class SyncClient {
     this.callRunners.add(runner);
     try {
       let result: T | undefined;
-      runner.startTask('call', undefined, async ({ transport, route }) => {
+      runner.startTask('call', team, async ({ transport, route }) => {
         result = await request(transport, route.selectBaseUrl());
         return 'finished';
       });

@@ -14,7 +14,10 @@ import { applyPage, applyRemovals } from './page-applier.js';
 import type { PageOutcome } from './page-applier.js';
 import { PatientViews } from './patient-views.js';
 import type { PatientView } from './patient-views.js';
+import { PendingUploads } from './pending-uploads.js';
+import type { Upload } from './pending-uploads.js';
 import { RecentSaves } from './recent-saves.js';
+import { ReferenceCollections } from './reference-data.js';
 import { Replica } from './replica.js';
 import type { TeamReplica } from './replica.js';
 import { RetentionClock } from './retention-clock.js';
@@ -53,6 +56,8 @@ export class LocalState {
   readonly batch = new WriteBatch();
   readonly replica: Replica;
   readonly queue: UploadQueue;
+  readonly uploads: PendingUploads;
+  readonly reference: ReferenceCollections;
   readonly writes: WriteTracker;
   readonly device: DeviceRecord;
   readonly replayer: WriteReplayer;
@@ -86,6 +91,8 @@ export class LocalState {
     this.retentionClock =
       previous?.retentionClock ?? new RetentionClock(policy.getNowMillis, this.clock);
     const queue = (this.queue = new UploadQueue(batch, metadata));
+    this.uploads = new PendingUploads(store, batch, queue, metadata);
+    this.reference = new ReferenceCollections(store, batch, metadata);
     const keys = queue.listAll().map(({ key }) => key);
     const device = (this.device = new DeviceRecord(batch, metadata, keys));
     const saves = (this.saves =
@@ -98,6 +105,7 @@ export class LocalState {
     this.writes = new WriteTracker(
       replica,
       queue,
+      this.uploads,
       saves,
       this.replayer,
       batch,
@@ -219,8 +227,28 @@ export class LocalState {
   }
 
   /** Queues `edit`, and returns its key. It must be the only change of its transaction. */
-  enqueue(edit: ValidEdit): Promise<string> {
-    return this.views.enqueue(edit, this.listVisibleTeams(), this.policy.getNowMillis());
+  async enqueue({ attachments, ...edit }: ValidEdit): Promise<string> {
+    const { operations, described } = attachments
+      ? await this.uploads.describeAttachments(edit.operations, attachments)
+      : { operations: edit.operations, described: [] };
+    const key = await this.views.enqueue(
+      { ...edit, operations },
+      this.listVisibleTeams(),
+      this.policy.getNowMillis(),
+    );
+    described
+      .filter(({ record }) => !this.replica.isRecordPurged(edit.patient, record))
+      .forEach((attachment) => this.uploads.add(key, edit.patient, attachment));
+    return key;
+  }
+
+  /** Returns the bytes of an upload, unless they are hidden as the text of a held write would be. */
+  async readVisibleUpload(upload: Upload): Promise<Uint8Array | undefined> {
+    const isVisible =
+      this.listVisibleWrites().some(
+        ({ key, operations }) => key === upload.key && operations.length > 0,
+      ) || this.listVisiblePatients(undefined).includes(upload.patient);
+    return isVisible ? this.uploads.readBytes(upload) : undefined;
   }
 
   /** Gives each write of an earlier release its team's history, which includes that of its base. */
@@ -333,10 +361,14 @@ export class LocalState {
     this.device.setForeignIdentity(source.device.foreignIdentity);
     this.device.recordKey(source.device.createNextKey(0));
     source.queue.listWithRetained().forEach((mutation) => this.queue.put(mutation));
+    source.uploads
+      .listAll()
+      .forEach((upload) => this.uploads.put({ ...upload, failure: 'bytes_lost' }));
   }
 
   /** Deletes the writes `keys`, which were stored although `write` has thrown. */
   removeFailedWrites(keys: readonly string[]): void {
+    this.uploads.removeWhere(({ key }) => keys.includes(key));
     for (const mutation of keys.flatMap((key) => this.queue.get(key) ?? [])) {
       this.queue.undoEnqueue(mutation);
       this.batch.erasesData = true;
@@ -344,12 +376,15 @@ export class LocalState {
   }
 
   checkCanWipe(force: boolean, lastSyncSuccessMillis: number): void {
-    const unsentCount = this.queue
+    const unsentKeys = this.queue
       .listUnapplied()
       .filter(
         (mutation) =>
           !mutation.result || (!isStoredOnServer(mutation) && mutation.operations.length > 0),
-      ).length;
+      )
+      .map(({ key }) => key);
+    const unsentCount = new Set([...unsentKeys, ...this.uploads.listAll().map(({ key }) => key)])
+      .size;
     if (unsentCount > 0 && !force) {
       throw new UnsentWritesError(unsentCount);
     }
@@ -369,6 +404,8 @@ export class LocalState {
   eraseAll(storedMetadata: ReadonlyMap<string, string>): void {
     [...this.replica.teams.values()].forEach((team) => this.replica.removeTeam(team));
     this.queue.listPatients().forEach((patient) => this.changedPatients.add(patient));
+    this.uploads.removeWhere(() => true);
+    this.reference.removeAll();
     for (const key of [...storedMetadata.keys(), ...this.batch.metadata.keys()]) {
       this.batch.metadata.set(key, null);
     }
@@ -432,6 +469,7 @@ export class LocalState {
           notice.type === 'remove' && notice.scope === scope ? notice.patient : [],
         ),
       );
+    this.uploads.removeWhere(({ patient, record }) => this.replica.isRecordPurged(patient, record));
     const removedPatients = listPatients('patient');
     const patientsWithPurges = listPatients('record');
     const isTeamReset = endsResync || notices.some(({ scope }) => scope === 'team');

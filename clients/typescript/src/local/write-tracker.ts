@@ -2,6 +2,7 @@ import type { ClientEvents } from '../listeners.js';
 import type { StateEvent } from '../protocol/events.js';
 import type { Mutation, MutationResult, WriteStatus } from '../protocol/mutation.js';
 import type { WriteBatch } from '../store/store.js';
+import type { PendingUploads } from './pending-uploads.js';
 import type { RecentSaves } from './recent-saves.js';
 import type { Replica, TeamReplica } from './replica.js';
 import type { RetentionClock } from './retention-clock.js';
@@ -48,6 +49,7 @@ export class WriteTracker {
   constructor(
     private readonly replica: Replica,
     private readonly queue: UploadQueue,
+    private readonly uploads: PendingUploads,
     private readonly saves: RecentSaves,
     private readonly replayer: WriteReplayer,
     private readonly batch: WriteBatch,
@@ -96,6 +98,7 @@ export class WriteTracker {
   hasUncheckedText(): boolean {
     const { teams } = this.replica;
     return (
+      this.uploads.hasUncheckedBytes() ||
       this.queue.listUnchecked().length > 0 ||
       this.listUnconfirmed().length > 0 ||
       [...teams.values()].some(({ header }) => header.awaitedPatients?.length) ||
@@ -518,12 +521,12 @@ export class WriteTracker {
     mutation: QueuedMutation,
     answer: WriteStatus | undefined,
   ): QueuedMutation {
-    const answeredRecords = new Set(answer?.purgedRecords);
+    const isReported = createPurgeCheck(answer);
     const isPurged = (record: string): boolean =>
-      answer?.reason === 'purged' ||
-      answer?.reason === 'write_purged' ||
-      answeredRecords.has(record) ||
-      this.replica.isRecordPurged(mutation.patient, record);
+      isReported(record) || this.replica.isRecordPurged(mutation.patient, record);
+    if (answer?.reason !== undefined || answer?.purgedRecords) {
+      this.uploads.removeWhere(({ key, record }) => key === mutation.key && isReported(record));
+    }
     return this.applyEvent(mutation, { type: 'purge', isPurged });
   }
 
@@ -572,6 +575,13 @@ export class WriteTracker {
     this.batch.erasesData ||= !this.replica.findNewestCopy(mutation.patient);
     return true;
   }
+}
+
+/** Returns a function that tells whether `answer` reports the purge of a record of its write. */
+export function createPurgeCheck(answer: WriteStatus | undefined): (record: string) => boolean {
+  const records = new Set(answer?.purgedRecords);
+  return (record) =>
+    answer?.reason === 'purged' || answer?.reason === 'write_purged' || records.has(record);
 }
 
 export function isDependencyLost({ result }: Answer<MutationResult>): boolean {

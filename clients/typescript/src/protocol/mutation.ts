@@ -1,3 +1,5 @@
+import { validateAttachment } from './attachment.js';
+import type { AttachmentInput, ValidAttachment } from './attachment.js';
 import { decodeViewVersion, listRecords } from './form.js';
 import type { Dependency, Form, History, ViewVersion } from './form.js';
 import { isPlainObject, JsonText } from './json-text.js';
@@ -18,7 +20,10 @@ export interface OperationInput {
 /** An atomic change to the records of one patient, as the application writes it. */
 export interface Edit {
   readonly patient: string;
-  readonly operations: readonly OperationInput[];
+  /** It can be absent if there are `attachments`. */
+  readonly operations?: readonly OperationInput[];
+  /** Each sets the field `$attachment` of its record, which it creates unless an operation names it. */
+  readonly attachments?: readonly AttachmentInput[];
   /**
    * What the author saw: the `version` of the view from which the form was filled. It stays valid for
    * further saves of that form. The default is what `getPatient` returns at the time of the write.
@@ -54,6 +59,8 @@ export interface Mutation {
 /** A validated copy of an `Edit`. */
 export interface ValidEdit extends Omit<Mutation, 'key' | 'baseVersion' | 'history' | 'after'> {
   readonly form: Form | undefined;
+  /** `operations` name their records, and lack their descriptors. */
+  readonly attachments?: readonly ValidAttachment[];
   /** The held write that must be withdrawn before the edit is pushed. */
   readonly replacedKey?: string;
 }
@@ -109,7 +116,8 @@ export type WriteStatus =
 export function validateEdit(edit: Edit): ValidEdit {
   const {
     patient,
-    operations,
+    operations = [],
+    attachments: inputs = [],
     baseVersion,
     holdOnConflict = true,
     newPatientTeam: team,
@@ -124,8 +132,18 @@ export function validateEdit(edit: Edit): ValidEdit {
   if (createPatient) {
     checkIdentifier('newPatientTeam', team);
   }
-  const normalizedOperations = normalizeOperations(operations);
+  const attachments = validateAttachments(inputs);
+  const normalizedOperations = normalizeOperations(operations, attachments.length > 0);
+  for (const { record } of attachments) {
+    const last = normalizedOperations.filter((operation) => operation.record === record).at(-1);
+    if (last?.op === 'delete') {
+      throw new TypeError(`the edit deletes record ${record}, which has one of its attachments`);
+    } else if (!last) {
+      normalizedOperations.push({ op: 'create', record, set: new Map(), unset: [] });
+    }
+  }
   return {
+    ...(attachments.length > 0 && { attachments }),
     patient,
     operations: normalizedOperations,
     form:
@@ -138,8 +156,18 @@ export function validateEdit(edit: Edit): ValidEdit {
   };
 }
 
-function normalizeOperations(inputs: readonly OperationInput[]): Operation[] {
-  if (!isArray(inputs) || inputs.length === 0) {
+function validateAttachments(inputs: readonly AttachmentInput[]): ValidAttachment[] {
+  if (!isArray(inputs) || new Set(inputs.map(({ record }) => record)).size < inputs.length) {
+    throw new TypeError('attachments must be an array that names each record once');
+  }
+  return inputs.map(({ record, mediaType, bytes, ...unknownMembers }, index) => {
+    checkNoMembers(`attachments[${index}]`, unknownMembers);
+    return validateAttachment({ record, mediaType, bytes }, `attachments[${index}]`);
+  });
+}
+
+function normalizeOperations(inputs: readonly OperationInput[], canBeEmpty: boolean): Operation[] {
+  if (!isArray(inputs) || (inputs.length === 0 && !canBeEmpty)) {
     throw new TypeError('operations must be an array with at least one element');
   }
   return inputs.map(({ op, record, set: fields = {}, unset = [], ...unknownMembers }, index) => {

@@ -96,7 +96,12 @@ export class PullScheduler {
   }
 
   private countLargePushes(): number {
-    return this.largePushCount + this.context.persistentPush.countDetachedConnections();
+    const { persistentPush, transfers } = this.context;
+    return (
+      this.largePushCount +
+      persistentPush.countDetachedConnections() +
+      transfers.uploader.countConnections()
+    );
   }
 
   /** Only polled teams need the connections that large pushes take. */

@@ -9,6 +9,8 @@ import { RequestOrder } from './request-order.js';
 import { createStatusSizeLimit } from './status-check.js';
 import { TokenSource } from './token-source.js';
 import { Topology } from './topology.js';
+import { Transfers } from './transfers.js';
+import { UrgentRequests } from './urgent-requests.js';
 
 interface TeamState {
   readonly pull: PullState;
@@ -24,6 +26,8 @@ export class SyncContext {
   readonly pullOrder = new RequestOrder();
   readonly pushOrder = new RequestOrder();
   readonly persistentPush: PersistentPush = new PersistentPush(this);
+  readonly urgentRequests = new UrgentRequests();
+  readonly transfers: Transfers = new Transfers(this);
   /** Whether the latest request was answered by an open cluster. */
   isConnected = false;
   /** The history of the latest response that has named one. */

@@ -9,6 +9,7 @@ export interface TeamRoute {
 
 /** What a client knows of the cluster: its teams' replicas, and the nodes that did not answer. */
 export class Topology {
+  hasTeamList = false;
   private replicasByTeam = new Map<string, readonly string[]>();
   private lastAnswerMillis = -Infinity;
   private knownUrls: readonly string[];
@@ -22,6 +23,7 @@ export class Topology {
   }
 
   updateTeams(routes: readonly TeamRoute[]): void {
+    this.hasTeamList = true;
     this.replicasByTeam = new Map(routes.map(({ team, replicas }) => [team, replicas]));
     const replicaUrls = routes.flatMap(({ replicas }) => replicas).sort();
     this.knownUrls = [...new Set([...this.baseUrls, ...replicaUrls])];

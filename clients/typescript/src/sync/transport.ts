@@ -3,6 +3,8 @@ import { isSecureUrl } from '../config.js';
 import { ApiError, MalformedDataError, NetworkError, TokenError } from '../errors.js';
 import type { Answer } from '../local/write-tracker.js';
 import { awaitWithTimeout, runAsPromise } from '../promises.js';
+import { CHUNK_BYTES, CHUNK_MEDIA_TYPE } from '../protocol/attachment.js';
+import type { AttachmentAddress } from '../protocol/attachment.js';
 import { ByteWriter } from '../protocol/bytes.js';
 import type { Page } from '../protocol/events.js';
 import type { Identity, TokenClaims } from '../protocol/identity.js';
@@ -30,6 +32,8 @@ const JSON_MEDIA_TYPE = 'application/json';
 /** Counted in pages of the requested size. */
 const MAX_PAGES_PER_BATCH = 4;
 const MAX_RETRY_AFTER_MILLIS = 3_600_000;
+/** The time of a chunk at 16 kbit/s, while `fetch` shows no progress. */
+const CHUNK_MILLIS = CHUNK_BYTES / 2;
 const WRITE_STATUSES: readonly unknown[] = [...RESULT_STATUSES, 'unknown'];
 
 interface PullBody extends Partial<Identity> {
@@ -45,8 +49,10 @@ interface PullBody extends Partial<Identity> {
 interface ApiRequest {
   readonly baseUrl: string;
   readonly path: string;
+  /** The default is POST with a body, and GET without. */
+  readonly method?: 'PUT';
   readonly mediaType?: string;
-  /** A binary body has the media type of its response. */
+  /** The binary body of a POST has the media type of its response. */
   readonly body?: string | Uint8Array<ArrayBuffer>;
   readonly history?: string | undefined;
   /** Replaces the owner's token. With null, the request has none. */
@@ -107,7 +113,10 @@ export class Transport {
       uploadMillis,
       ...(token !== undefined && { token }),
     };
-    const { firstKey, results } = decodeResults(await readBytes(this.send(request)));
+    const endRequest = this.context.urgentRequests.startRequest();
+    const { firstKey, results } = decodeResults(
+      await readBytes(this.send(request)).finally(endRequest),
+    );
     if (firstKey !== batch.mutations[0]?.key) {
       throw new MalformedDataError('the response of push has an unexpected key');
     }
@@ -153,6 +162,69 @@ export class Transport {
       this.send({ baseUrl, path, body: JSON.stringify({ keys: [key] }) }),
       'results',
     );
+  }
+
+  /** Returns the version of each collection by its name. */
+  async listCollections(baseUrl: string): Promise<Map<unknown, number>> {
+    const collections = await readObjects(this.send({ baseUrl, path: 'reference' }), 'collections');
+    return new Map(collections.map(({ name, version }) => [name, Number(version)]));
+  }
+
+  downloadCollection(baseUrl: string, name: string): Promise<Uint8Array> {
+    const path = `reference/${encodeURIComponent(name)}`;
+    return readBytes(this.send({ baseUrl, path, uploadMillis: this.getDownloadMillis() }));
+  }
+
+  /** Returns the indexes of the chunks that the server has. */
+  async listChunks(baseUrl: string, address: AttachmentAddress): Promise<number[]> {
+    const { chunks } = parseObject(
+      await readText(this.send({ baseUrl, path: formatAttachmentPath(address) })),
+    );
+    if (!Array.isArray(chunks)) {
+      throw new MalformedDataError('the listing of an attachment has no array chunks');
+    }
+    return chunks.map(Number);
+  }
+
+  async uploadChunk(
+    baseUrl: string,
+    address: AttachmentAddress,
+    index: number,
+    chunk: Uint8Array,
+  ): Promise<void> {
+    const path = formatAttachmentPath(address, index);
+    const body = chunk as Uint8Array<ArrayBuffer>;
+    const text = await readText(
+      this.send({ baseUrl, path, method: 'PUT', body, uploadMillis: CHUNK_MILLIS }),
+    );
+    if (parseObject(text).index !== index) {
+      throw new MalformedDataError(`the response does not confirm chunk ${index}`);
+    }
+  }
+
+  downloadChunk(baseUrl: string, address: AttachmentAddress, index: number): Promise<Uint8Array> {
+    const path = formatAttachmentPath(address, index);
+    return readBytes(
+      this.send({
+        baseUrl,
+        path,
+        mediaType: CHUNK_MEDIA_TYPE,
+        uploadMillis: this.getDownloadMillis(),
+      }),
+    );
+  }
+
+  /** Returns the status of the write `key`, with the purge of `record`. */
+  async getUploadStatus(
+    baseUrl: string,
+    { patient, key, record }: AttachmentAddress,
+  ): Promise<WriteStatus | undefined> {
+    const body = JSON.stringify({ writes: [{ patient, key, records: [record] }] });
+    const [status] = await readObjects(
+      this.send({ baseUrl, path: 'writes/status', body }),
+      'results',
+    );
+    return status as WriteStatus | undefined;
   }
 
   /**
@@ -209,6 +281,7 @@ export class Transport {
       },
       controller,
     );
+    const endCatchUp = this.context.urgentRequests.startRequest();
     try {
       for await (const pages of batchPages(
         readPages(
@@ -220,9 +293,13 @@ export class Transport {
       )) {
         // One chunk can hold many pages, none of which is applied after an abort.
         throwIfAborted(this.signal);
+        if (pages.at(-1)?.hasMore === false) {
+          endCatchUp();
+        }
         yield pages;
       }
     } finally {
+      endCatchUp();
       // batchPages can leave a read pending, which would keep the connection.
       controller.abort();
     }
@@ -264,6 +341,10 @@ export class Transport {
     return this.context.config;
   }
 
+  private getDownloadMillis(): number {
+    return this.context.hasStreamingFetch ? 0 : CHUNK_MILLIS;
+  }
+
   /** After one failure, a blocked callback does not delay each team's removals in turn. */
   private async getOwnerToken(signal: AbortSignal): Promise<string> {
     try {
@@ -286,6 +367,7 @@ export class Transport {
     {
       baseUrl,
       path,
+      method,
       mediaType = JSON_MEDIA_TYPE,
       body,
       token,
@@ -354,13 +436,16 @@ export class Transport {
         Accept: mediaType === PAGES_MEDIA_TYPE ? PAGES_MEDIA_RANGE : mediaType,
         'Epochsync-Client': CLIENT_NAME,
         ...(history !== undefined && { [HISTORY_HEADER]: history }),
-        ...(body && { 'Content-Type': typeof body === 'string' ? JSON_MEDIA_TYPE : mediaType }),
+        ...(body && {
+          'Content-Type':
+            typeof body === 'string' ? JSON_MEDIA_TYPE : method ? CHUNK_MEDIA_TYPE : mediaType,
+        }),
       };
       onSend?.();
       const response = await awaitNetwork(
         () =>
           config.fetch(url, {
-            method: body ? 'POST' : 'GET',
+            method: method ?? (body ? 'POST' : 'GET'),
             headers,
             body: body ?? null,
             ...createRequestOptions(signal),
@@ -395,6 +480,15 @@ export class Transport {
       controller.abort();
     }
   }
+}
+
+function formatAttachmentPath(
+  { patient, record, keyHash, key }: AttachmentAddress,
+  index?: number,
+): string {
+  const chunk = index === undefined ? '' : `/chunks/${index}`;
+  const query = `keyHash=${keyHash}${key === undefined ? '' : `&key=${encodeURIComponent(key)}`}`;
+  return `patients/${encodeURIComponent(patient)}/attachments/${encodeURIComponent(record)}${chunk}?${query}`;
 }
 
 /** Returns a function for the time since this call, on both clocks: the monotonic one stops during sleep. */

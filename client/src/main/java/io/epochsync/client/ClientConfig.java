@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param user the user who must own the store, or null to take the user from the first token
  * @param conflictRules the application's conflict policies
  * @param indexes the indexes of {@link SyncClient#query}, which exist only in memory
+ * @param referenceCollections the names of the reference data that the client keeps current
  * @param userClaim the server's {@code auth.userClaim}
  * @param deviceClaim the server's {@code auth.deviceClaim}
  */
@@ -42,6 +43,7 @@ public record ClientConfig(
     @Nullable String user,
     ConflictRules conflictRules,
     List<IndexDefinition> indexes,
+    List<String> referenceCollections,
     String userClaim,
     String deviceClaim) {
   public ClientConfig {
@@ -49,6 +51,8 @@ public record ClientConfig(
       throw new IllegalArgumentException("baseUrls must contain at least one URL");
     }
     baseUrls = Collections.unmodifiableList(new ArrayList<>(baseUrls));
+    referenceCollections = Collections.unmodifiableList(new ArrayList<>(referenceCollections));
+    referenceCollections.forEach(name -> Edit.requireIdentifier("referenceCollections", name));
     indexes = IndexDefinition.copyAll(indexes);
     if (user != null && !Identifiers.isValidIdentity(user)) {
       throw new IllegalArgumentException(
@@ -80,6 +84,7 @@ public record ClientConfig(
         Backoff.Policy.DEFAULT,
         null,
         ConflictRules.NONE,
+        Collections.emptyList(),
         Collections.emptyList(),
         "sub",
         "device");
@@ -131,6 +136,10 @@ public record ClientConfig(
             builder.indexes.add(new IndexDefinition(name, recordPrefix, Arrays.asList(fields))));
   }
 
+  public ClientConfig withReferenceCollections(String... names) {
+    return copyWith(builder -> builder.referenceCollections = Arrays.asList(names));
+  }
+
   static void requirePositive(String name, Duration value) {
     if (value.toMillis() < 1) {
       throw new IllegalArgumentException(name + " is " + value + ", expected at least 1 ms");
@@ -155,6 +164,7 @@ public record ClientConfig(
         builder.user,
         builder.conflictRules,
         builder.indexes,
+        builder.referenceCollections,
         builder.userClaim,
         builder.deviceClaim);
   }
@@ -169,6 +179,7 @@ public record ClientConfig(
     @Nullable String user = ClientConfig.this.user;
     ConflictRules conflictRules = ClientConfig.this.conflictRules;
     final List<IndexDefinition> indexes = new ArrayList<>(ClientConfig.this.indexes);
+    List<String> referenceCollections = ClientConfig.this.referenceCollections;
     String userClaim = ClientConfig.this.userClaim;
     String deviceClaim = ClientConfig.this.deviceClaim;
   }

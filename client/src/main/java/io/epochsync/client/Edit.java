@@ -29,13 +29,16 @@ import org.jspecify.annotations.Nullable;
  * @param baseVersion the {@link PatientView#version} that the author saw. Null claims that the
  *     author sees what {@link SyncClient#getPatient} returns at the moment of the write
  * @param newPatientTeam the team in which to create the patient if it does not exist
+ * @param attachments each sets the field {@code $attachment} of its record, which it creates unless
+ *     an operation names it
  */
 public record Edit(
     String patient,
     List<Operation> operations,
     boolean overwritesOnConflict,
     @Nullable ViewVersion baseVersion,
-    @Nullable String newPatientTeam) {
+    @Nullable String newPatientTeam,
+    List<Attachment> attachments) {
   private static final JsonFactory JSON =
       JsonFactory.builder()
           .streamReadConstraints(
@@ -55,11 +58,43 @@ public record Edit(
       throw new IllegalArgumentException(
           "baseVersion is of patient " + baseVersion.patient + ", expected " + patient);
     }
-    if (operations.isEmpty()) {
+    if (operations.isEmpty() && attachments.isEmpty()) {
       throw new IllegalArgumentException("operations must contain at least one operation");
     }
     operations = Collections.unmodifiableList(new ArrayList<>(operations));
     operations.forEach(Edit::validateOperation);
+    attachments = Collections.unmodifiableList(new ArrayList<>(attachments));
+    if (attachments.stream().map(Attachment::record).distinct().count() < attachments.size()) {
+      throw new IllegalArgumentException("attachments must name each record once");
+    }
+  }
+
+  /** Creates an edit without attachments. */
+  public Edit(
+      String patient,
+      List<Operation> operations,
+      boolean overwritesOnConflict,
+      @Nullable ViewVersion baseVersion,
+      @Nullable String newPatientTeam) {
+    this(
+        patient,
+        operations,
+        overwritesOnConflict,
+        baseVersion,
+        newPatientTeam,
+        Collections.emptyList());
+  }
+
+  /** Returns an edit without a base that only stores {@code attachment}. */
+  public static Edit ofAttachment(String patient, Attachment attachment) {
+    return new Edit(
+        patient, Collections.emptyList(), false, null, null, Collections.singletonList(attachment));
+  }
+
+  public Edit withAttachment(Attachment attachment) {
+    List<Attachment> all = new ArrayList<>(attachments);
+    all.add(attachment);
+    return new Edit(patient, operations, overwritesOnConflict, baseVersion, newPatientTeam, all);
   }
 
   /** Returns an edit without a base. To save a form, use {@link PatientView#createEdit}. */
@@ -78,17 +113,18 @@ public record Edit(
   }
 
   public Edit overwriteOnConflict() {
-    return new Edit(patient, operations, true, baseVersion, newPatientTeam);
+    return new Edit(patient, operations, true, baseVersion, newPatientTeam, attachments);
   }
 
   /** Bases this edit on the {@code version} of the view from which its form was opened. */
   public Edit withBaseVersion(ViewVersion version) {
     Objects.requireNonNull(version, "version");
-    return new Edit(patient, operations, overwritesOnConflict, version, newPatientTeam);
+    return new Edit(
+        patient, operations, overwritesOnConflict, version, newPatientTeam, attachments);
   }
 
   public Edit createPatientIn(String team) {
-    return new Edit(patient, operations, overwritesOnConflict, baseVersion, team);
+    return new Edit(patient, operations, overwritesOnConflict, baseVersion, team, attachments);
   }
 
   private static void validateOperation(Operation operation) {

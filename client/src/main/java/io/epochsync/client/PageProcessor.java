@@ -131,6 +131,7 @@ final class PageProcessor {
   /** Removes from the files all data that is deleted or hidden. */
   void eraseRemovedData() {
     saveRemovals();
+    context.store.deleteGarbage();
     context.storage.completeErasure();
   }
 
@@ -138,7 +139,9 @@ final class PageProcessor {
   boolean tryEraseRemovedData() {
     try {
       eraseRemovedData();
-      return context.storage.isErasureComplete() && !writeQueue.hasUncheckedText();
+      return context.storage.isErasureComplete()
+          && !writeQueue.hasUncheckedText()
+          && !new PendingUploads(context).hasUncheckedBytes();
     } catch (StorageException e) {
       return false;
     }

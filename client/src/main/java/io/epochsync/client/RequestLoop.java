@@ -214,19 +214,25 @@ abstract class RequestLoop {
   }
 
   final void send(String path, String accept, byte @Nullable [] body) {
-    startExchange(path, accept, body, true);
+    startExchange(body == null ? "GET" : "POST", path, accept, body, true);
+  }
+
+  final void sendChunk(String path, byte[] chunk) {
+    startExchange("PUT", path, JSON_MEDIA_TYPE, chunk, true);
   }
 
   /** Sends a pull with a token, or without one if it names {@code tokenlessOwner}. */
   final void sendPull(PullRequest request, @Nullable Identity tokenlessOwner) {
     startExchange(
+        "POST",
         RequestEncoder.getPullPath(request.team()),
         Frame.BUNDLES_MEDIA_RANGE,
         RequestEncoder.encodePull(request, tokenlessOwner),
         tokenlessOwner == null);
   }
 
-  private void startExchange(String path, String accept, byte @Nullable [] body, boolean hasToken) {
+  private void startExchange(
+      String method, String path, String accept, byte @Nullable [] body, boolean hasToken) {
     handleStateChange();
     requestGeneration = context.generation;
     requestMillis = context.getMonotonicMillis();
@@ -243,6 +249,7 @@ abstract class RequestLoop {
             .transport()
             .send(
                 new Transport.Request(
+                    method,
                     started.baseUrl,
                     path,
                     accept,

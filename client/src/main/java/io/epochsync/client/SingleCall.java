@@ -11,32 +11,46 @@ import org.jspecify.annotations.Nullable;
  * One call of the application to the server. It is repeated until an answer, a refusal or its
  * timeout.
  */
-final class SingleCall<T> extends RequestLoop {
-  private final String path;
-  private final byte @Nullable [] body;
-  private final Function<byte[], T> decoder;
+abstract class SingleCall<T> extends RequestLoop {
+  private final String name;
   private final CompletableFuture<T> future = new CompletableFuture<>();
   private @Nullable Cancellable timeoutTimer;
   private @Nullable Problem lastProblem;
   private boolean isFinished;
 
-  SingleCall(
+  /** {@code name} is the subject of error messages. */
+  SingleCall(SyncContext context, Observer observer, List<String> nodes, String name) {
+    super(context, observer, nodes);
+    this.name = name;
+  }
+
+  /** Returns a call with one GET, or one POST of {@code body}. */
+  static <T> SingleCall<T> createJsonCall(
       SyncContext context,
       Observer observer,
       List<String> nodes,
       String path,
       byte @Nullable [] body,
       Function<byte[], T> decoder) {
-    super(context, observer, nodes);
-    this.path = path;
-    this.body = body;
-    this.decoder = decoder;
+    return new SingleCall<>(context, observer, nodes, path) {
+      @Override
+      void sendRequest() {
+        send(path, JSON_MEDIA_TYPE, body);
+      }
+
+      @Override
+      void handleSuccess(String baseUrl, byte[] response) {
+        complete(decoder.apply(response));
+      }
+    };
   }
+
+  abstract void sendRequest();
 
   CompletableFuture<T> start(long timeoutMillis) {
     timeoutTimer =
         context.startTimer(
-            timeoutMillis, () -> fail(path + " got no answer within " + timeoutMillis + " ms"));
+            timeoutMillis, () -> fail(name + " got no answer within " + timeoutMillis + " ms"));
     poll();
     return future;
   }
@@ -48,7 +62,7 @@ final class SingleCall<T> extends RequestLoop {
   void recordProblem(Problem problem, boolean isPermanent) {
     lastProblem = problem;
     if (isPermanent) {
-      fail(path + " was refused");
+      fail(name + " was refused");
     }
   }
 
@@ -58,15 +72,13 @@ final class SingleCall<T> extends RequestLoop {
   }
 
   @Override
-  void sendIfNeeded() {
+  final void sendIfNeeded() {
     if (!isFinished) {
-      send(path, JSON_MEDIA_TYPE, body);
+      sendRequest();
     }
   }
 
-  @Override
-  void handleSuccess(String baseUrl, byte[] response) {
-    T result = decoder.apply(response);
+  final void complete(T result) {
     finish(() -> future.complete(result));
   }
 

@@ -19,13 +19,15 @@ record StoreWiper(SyncContext context, PatientReader patientReader, WriteQueue w
   void requirePermission(boolean force) {
     long unsentCount =
         context.store.getWrites().listWrites().stream().filter(LocalWrite::isOnlyCopy).count();
-    if (unsentCount > 0 && !force) {
+    int uploadCount = context.store.getFiles().listUploads().size();
+    if (unsentCount + uploadCount > 0 && !force) {
       throw new SyncException(
           "wipe refused",
           Problem.ofLocalFailure(
               Problem.UNSENT_WRITES,
               "the number of queued and rejected writes is "
                   + unsentCount
+                  + (uploadCount == 0 ? "" : ", that of pending attachments is " + uploadCount)
                   + ", and force is false"));
     }
     if (!force && hasUnverifiedWrites()) {

@@ -5,15 +5,18 @@ import io.epochsync.client.query.QueryListener;
 import io.epochsync.client.query.QueryRow;
 import io.epochsync.client.runtime.BaseUrls;
 import io.epochsync.client.runtime.Cancellable;
+import io.epochsync.client.store.FileTable;
 import io.epochsync.client.store.LocalWrite;
 import io.epochsync.client.store.Storage;
 import io.epochsync.client.store.StorageException;
+import io.epochsync.client.store.Upload;
 import io.epochsync.client.wire.AwaitingWrite;
 import io.epochsync.client.wire.PolicyDecoder;
 import io.epochsync.client.wire.RequestEncoder;
 import io.epochsync.client.wire.ResponseDecoder;
 import io.epochsync.client.wire.WritePolicy;
 import io.epochsync.protocol.Limits;
+import java.nio.charset.StandardCharsets;
 import java.security.KeyStore;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -97,7 +100,9 @@ public final class SyncClient implements AutoCloseable {
   }
 
   /**
-   * Pushes the writes that are queued now and pulls every team, retrying transient failures.
+   * Pushes the writes that are queued now and pulls every team, retrying transient failures. It
+   * then updates the reference data and, unless the client follows, uploads the attachments.
+   * Neither a failure of those nor the timeout during them fails it.
    *
    * @return a future that completes when those writes are answered, the client has everything that
    *     was acknowledged before this call, and removed data is erased; or fails with {@link
@@ -273,6 +278,82 @@ public final class SyncClient implements AutoCloseable {
         });
   }
 
+  /** Returns the stored version of one of {@link ClientConfig#referenceCollections}. */
+  public Optional<ReferenceData> getReferenceData(String name) {
+    Edit.requireIdentifier("name", name);
+    return callAsOwner(
+        () -> {
+          FileTable files = context.store.getFiles();
+          return Optional.ofNullable(files.readCollection(name))
+              .map(
+                  content ->
+                      new ReferenceData(
+                          files.getCollectionVersion(name),
+                          new String(content, StandardCharsets.UTF_8)));
+        });
+  }
+
+  /**
+   * Returns the attachment of a visible record, if there is one. It is not cached, and needs the
+   * network unless its upload from this device is pending. The future fails with {@link
+   * SyncException} after {@code timeout} or a refusal, whose code is {@code attachment_pending}
+   * until the author has uploaded it.
+   */
+  public CompletableFuture<Optional<Attachment>> downloadAttachment(
+      String patient, String record, Duration timeout) {
+    Edit.requireIdentifier("patient", patient);
+    Edit.requireIdentifier("record", record);
+    return callAsOwner(
+        () -> {
+          AttachmentDownload.Target target =
+              AttachmentDownload.Target.find(patientReader, patient, record);
+          if (target == null) {
+            return CompletableFuture.completedFuture(Optional.empty());
+          }
+          PendingUploads uploads = new PendingUploads(context);
+          String keyHash = target.descriptor().computeKeyHash();
+          for (Upload upload : uploads.listUploads()) {
+            if (upload.keyHash().equals(keyHash)
+                && upload.patient().equals(patient)
+                && upload.record().equals(record)) {
+              return CompletableFuture.completedFuture(
+                  target.createResult(uploads.readBytes(upload)));
+            }
+          }
+          return engine.startDownload(patientReader, target, timeout);
+        });
+  }
+
+  /** Returns the attachments that the server may lack, in the order of their writing. */
+  public List<Upload> listUploads() {
+    return callAsOwner(new PendingUploads(context)::listUploads);
+  }
+
+  /**
+   * Returns the bytes of an upload, to attach them again after its failure. Those of a lost patient
+   * are hidden.
+   */
+  public Optional<byte[]> readUpload(String key, String record) {
+    return callAsOwner(
+        () ->
+            Optional.ofNullable(
+                new PendingUploads(context).readVisibleBytes(patientReader, key, record)));
+  }
+
+  /**
+   * Deletes the pending attachments of the write {@code key}, and returns whether there was one.
+   */
+  public boolean dismissUpload(String key) {
+    return callAsOwner(
+        () -> {
+          boolean wasDismissed =
+              context.store.runTransaction(
+                  () -> context.store.getFiles().removeUploads(upload -> upload.key().equals(key)));
+          engine.advance();
+          return wasDismissed;
+        });
+  }
+
   /** Makes a following client ask for the outcome of its held writes now. Each sync asks too. */
   public void recheckHeldWrites() {
     runLocked(
@@ -327,10 +408,9 @@ public final class SyncClient implements AutoCloseable {
       engine.close("the client was closed");
       context.runtime.transport().close();
       // Saving a removal notifies the listeners, so the scheduler is closed last.
-      try (Storage storage = context.storage) {
+      try (context.storage) {
         context.offlineClock.trySaveIfDue();
-        pageProcessor.saveRemovals();
-        storage.completeErasure();
+        pageProcessor.eraseRemovedData();
       } finally {
         context.runtime.scheduler().close();
       }

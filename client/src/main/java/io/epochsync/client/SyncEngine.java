@@ -13,6 +13,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
@@ -67,6 +68,7 @@ final class SyncEngine implements RequestLoop.Observer {
   private final StatusChecker statusChecker;
   private final RemovalPuller removalPuller;
   private final PullScheduler pullScheduler;
+  private final Transfers transfers;
   private final Map<String, TeamUploader> uploaders = new TreeMap<>();
   private final List<Sync> syncs = new ArrayList<>();
 
@@ -93,6 +95,7 @@ final class SyncEngine implements RequestLoop.Observer {
     statusChecker = new StatusChecker(context, this, directory.getReplicas(NO_TEAM), writeQueue);
     removalPuller = new RemovalPuller(context, this, directory, pageProcessor);
     pullScheduler = new PullScheduler(context, removalPuller);
+    transfers = new Transfers(context, this, directory.getReplicas(NO_TEAM));
     if (context.store.getMetadata().storeId() == null) {
       Random random = context.runtime.random();
       context.tryUpdate(
@@ -167,6 +170,7 @@ final class SyncEngine implements RequestLoop.Observer {
                         sync.permanentProblem != null ? sync.permanentProblem : sync.lastProblem));
               }
               // A listener that blocks must not delay the result any longer.
+              transfers.removeSync(sync.future);
               startCompletion(sync);
               advance();
             });
@@ -178,9 +182,21 @@ final class SyncEngine implements RequestLoop.Observer {
   /** Sends a GET, or a POST of {@code body}, whether or not the client syncs. */
   <T> CompletableFuture<T> startCall(
       String path, byte @Nullable [] body, Function<byte[], T> decoder, Duration timeout) {
+    return startCall(
+        SingleCall.createJsonCall(
+            context, this, directory.getReplicas(NO_TEAM), path, body, decoder),
+        timeout);
+  }
+
+  CompletableFuture<Optional<Attachment>> startDownload(
+      PatientReader reader, AttachmentDownload.Target target, Duration timeout) {
+    return startCall(
+        new AttachmentDownload(context, this, directory.getReplicas(target.team()), reader, target),
+        timeout);
+  }
+
+  private <T> CompletableFuture<T> startCall(SingleCall<T> call, Duration timeout) {
     ClientConfig.requirePositive("timeout", timeout);
-    SingleCall<T> call =
-        new SingleCall<>(context, this, directory.getReplicas(NO_TEAM), path, body, decoder);
     calls.add(call);
     return call.start(timeout.toMillis());
   }
@@ -196,6 +212,7 @@ final class SyncEngine implements RequestLoop.Observer {
     calls.forEach(call -> call.fail(reason));
     cancelRequests();
     pullScheduler.getPullers().forEach(puller -> context.progress.removeTeam(puller.team));
+    transfers.close();
     maintenance.close();
   }
 
@@ -212,6 +229,14 @@ final class SyncEngine implements RequestLoop.Observer {
     }
     if (!isActive()) {
       cancelRequests();
+    }
+    if (writeQueue.takeAnswerFlag()) {
+      transfers.requestUploads();
+    }
+    if (!context.ownership.needsProof()) {
+      transfers.startRequests(
+          this::hasUrgentRequest,
+          directory.settledGeneration > 0 && pullScheduler.getCurrentGeneration() > 0);
     }
     maintenance.scheduleErasure();
   }
@@ -248,6 +273,13 @@ final class SyncEngine implements RequestLoop.Observer {
   @Override
   public void reportHistory(@Nullable String history) {
     updateStorage(() -> writeQueue.history.recordResponse(history));
+  }
+
+  /** Returns whether a push is open, or a pull that has not reached the head. */
+  private boolean hasUrgentRequest() {
+    return uploaders.values().stream().anyMatch(RequestLoop::hasOpenRequest)
+        || pullScheduler.getPullers().stream()
+            .anyMatch(puller -> puller.hasOpenRequest() && !puller.isWaitingForEvents());
   }
 
   private boolean isActive() {
@@ -361,7 +393,12 @@ final class SyncEngine implements RequestLoop.Observer {
         failure == null
             ? () -> sync.future.complete(null)
             : () -> sync.future.completeExceptionally(failure);
-    context.runCallback(() -> startCompletion(sync));
+    Runnable notification = () -> context.runCallback(() -> startCompletion(sync));
+    if (failure == null) {
+      transfers.finishSync(sync.future, notification);
+    } else {
+      notification.run();
+    }
   }
 
   private void startCompletion(Sync sync) {
@@ -397,6 +434,7 @@ final class SyncEngine implements RequestLoop.Observer {
     updatePriorityPatients();
     uploaders.forEach((key, uploader) -> uploader.route.updateReplicas(directory.getReplicas(key)));
     statusChecker.route.updateReplicas(directory.getReplicas(NO_TEAM));
+    transfers.updateNodes(directory.getReplicas(NO_TEAM));
   }
 
   /** A node without the capability refuses a pull that has priority patients. */

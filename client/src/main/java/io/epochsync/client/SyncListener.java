@@ -1,6 +1,7 @@
 package io.epochsync.client;
 
 import io.epochsync.client.store.LocalWrite;
+import io.epochsync.client.store.Upload;
 import io.epochsync.client.wire.Problem;
 import io.epochsync.protocol.Event;
 import java.util.Set;
@@ -34,6 +35,15 @@ public interface SyncListener {
    * @param patient a hash of the ID if a restore has lost a removal that was saved on a full disk
    */
   default void onGap(String team, String patient, String detail) {}
+
+  /**
+   * The server has {@code storedBytes} of an attachment, which is all of it at its size, or its
+   * {@link Upload#failure} is new.
+   */
+  default void onUploadProgress(Upload upload, int storedBytes) {}
+
+  /** {@link SyncClient#getReferenceData} returns a new version. */
+  default void onReferenceDataChanged(String name, long version) {}
 
   /** A request or the storage failed. The client retries for as long as it is syncing. */
   default void onProblem(Problem problem) {}

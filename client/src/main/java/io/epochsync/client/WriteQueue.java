@@ -66,6 +66,7 @@ final class WriteQueue {
   private long lastSequence;
   private boolean isStatusRequested;
   private boolean isPullRequested;
+  private boolean hasNewAnswer;
 
   WriteQueue(SyncContext context, PatientReader patientReader) {
     this.context = context;
@@ -105,7 +106,10 @@ final class WriteQueue {
   }
 
   /** As {@link #enqueue(Edit)}, but the write awaits the withdrawal of any {@code replacedKey}. */
-  LocalWrite enqueue(Edit edit, @Nullable String replacedKey) {
+  LocalWrite enqueue(Edit input, @Nullable String replacedKey) {
+    PendingUploads uploads = new PendingUploads(context);
+    PendingUploads.DescribedEdit described = uploads.describeAttachments(input);
+    Edit edit = described.edit();
     Overlay overlay = patientReader.getOverlay(edit.patient());
     Mutation mutation = mutationFactory.createMutation(edit, overlay);
     LocalWrite lastWrite = store.getWrites().getLastWrite(edit.patient());
@@ -135,6 +139,7 @@ final class WriteQueue {
         () -> {
           store.getWrites().putWrite(write);
           overlay.addWrite(write);
+          uploads.addUploads(write, described.contents());
           store.setLastKeyMillis(MutationFactory.getKeyMillis(mutation.key()));
         });
     tracker.recordSave(mutation);
@@ -185,6 +190,7 @@ final class WriteQueue {
           patients.forEach(this::storeDependencyVersions);
         });
     pushes.forgetWrites(results.keySet());
+    hasNewAnswer = true;
     // The repeat of a push can be answered after its patient's removal and status call.
     isStatusRequested |=
         listUnconfirmedWrites().stream()
@@ -216,6 +222,13 @@ final class WriteQueue {
     boolean wasRequested = isStatusRequested;
     isStatusRequested = false;
     return wasRequested;
+  }
+
+  /** Returns whether the results of a push were stored since the last call. */
+  boolean takeAnswerFlag() {
+    boolean wasSet = hasNewAnswer;
+    hasNewAnswer = false;
+    return wasSet;
   }
 
   boolean hasStatusRequest() {
@@ -675,8 +688,7 @@ final class WriteQueue {
   }
 
   /** The reason {@code PURGED} without any record stands for the whole patient. */
-  private static boolean isWholeWritePurged(
-      @Nullable MutationResult result, List<String> purgedRecords) {
+  static boolean isWholeWritePurged(@Nullable MutationResult result, List<String> purgedRecords) {
     Reason reason = result == null ? null : result.reason();
     return reason == Reason.WRITE_PURGED || (reason == Reason.PURGED && purgedRecords.isEmpty());
   }

@@ -193,7 +193,8 @@ public final class HttpTransport implements Transport {
       byte[] body = request.body();
       return (body == null
               ? builder
-              : builder.post(new ProgressBody(request.getContentType(), body, handler)))
+              : builder.method(
+                  request.method(), new ProgressBody(request.getContentType(), body, handler)))
           .build();
     }
   }

@@ -1,5 +1,6 @@
 package io.epochsync.client.runtime;
 
+import io.epochsync.protocol.AttachmentDescriptor;
 import io.epochsync.protocol.PushCodec;
 import java.nio.ByteBuffer;
 import java.util.function.Supplier;
@@ -11,7 +12,8 @@ public interface Transport extends AutoCloseable {
   String CLIENT_VERSION = "java/0.5.0";
 
   /**
-   * A GET if {@code body} is null, otherwise a POST of the type {@link #getContentType}.
+   * A request whose {@code body} has the type {@link #getContentType}. The transport decodes a
+   * response that has {@code Content-Encoding: gzip}.
    *
    * @param tokenSupplier gives the bearer token, or null for a request without one; it can block,
    *     so {@link #send} must not wait for it. If it throws, the request must fail without being
@@ -19,24 +21,28 @@ public interface Transport extends AutoCloseable {
    * @param history the value of the header {@code Epochsync-History}, or null for none
    */
   record Request(
+      String method,
       String baseUrl,
       String path,
       String accept,
       byte @Nullable [] body,
       Supplier<@Nullable String> tokenSupplier,
       @Nullable String history) {
-    /** Creates a request that names no history. */
+    /** Creates a GET, or with {@code body} a POST, that names no history. */
     public Request(
         String baseUrl,
         String path,
         String accept,
         byte @Nullable [] body,
         Supplier<@Nullable String> tokenSupplier) {
-      this(baseUrl, path, accept, body, tokenSupplier, null);
+      this(body == null ? "GET" : "POST", baseUrl, path, accept, body, tokenSupplier, null);
     }
 
     /** Returns the media type of {@code body}. A push has that of its response. */
     public String getContentType() {
+      if (method.equals("PUT")) {
+        return AttachmentDescriptor.CHUNK_MEDIA_TYPE;
+      }
       return accept.equals(PushCodec.MEDIA_TYPE) ? accept : "application/json";
     }
   }

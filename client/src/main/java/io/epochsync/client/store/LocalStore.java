@@ -62,9 +62,28 @@ public final class LocalStore implements ReplicaStore {
     final List<Runnable> commitActions = new ArrayList<>();
     Storage.MetadataRow metadata = Storage.MetadataRow.INITIAL;
     long nextCopyId = 1;
+    private final Storage storage;
+    private @Nullable FileTable files;
 
     Cache(Storage storage) {
-      writes = new WriteTable(storage);
+      this.storage = storage;
+      writes = new WriteTable(storage, this::removePurgedUploads);
+    }
+
+    /** It is read at its first use, because that indexes all segments. */
+    FileTable getFiles() {
+      if (files == null) {
+        files = new FileTable(storage);
+      }
+      return files;
+    }
+
+    private void removePurgedUploads(LocalWrite write) {
+      getFiles()
+          .removeUploads(
+              upload ->
+                  upload.key().equals(write.mutation().key())
+                      && write.purgedRecords().contains(upload.record()));
     }
 
     Team getOrCreateTeam(String team) {
@@ -194,6 +213,27 @@ public final class LocalStore implements ReplicaStore {
   /** Returns the local writes. The table is valid until a transaction fails. */
   public WriteTable getWrites() {
     return getCache().writes;
+  }
+
+  /**
+   * Returns the pending attachments and the reference data. It is valid until a transaction fails.
+   */
+  public FileTable getFiles() {
+    return getCache().getFiles();
+  }
+
+  /** Deletes the chunks of removed uploads, each in a transaction of its own. */
+  public void deleteGarbage() {
+    while (getFiles().hasGarbage()) {
+      try {
+        runUpdate(() -> getFiles().deleteGarbageChunk());
+      } catch (StorageException e) {
+        // A failure makes the storage reclaim space, so only a second one is final.
+        if (getFiles().hasGarbage()) {
+          runUpdate(() -> getFiles().deleteGarbageChunk());
+        }
+      }
+    }
   }
 
   /** Returns the stored teams in ascending order. */
@@ -541,6 +581,11 @@ public final class LocalStore implements ReplicaStore {
     boolean isNew = getCache().addPurge(row);
     if (isNew) {
       storage.putPurge(row);
+      getFiles()
+          .removeUploads(
+              upload ->
+                  upload.patient().equals(row.patient())
+                      && (row.record().isEmpty() || upload.record().equals(row.record())));
       // Even without a copy, free pages can hold the data of a deleted record or an uploaded write.
       storage.requestErasure();
     }

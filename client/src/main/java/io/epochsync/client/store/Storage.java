@@ -136,6 +136,7 @@ public interface Storage extends AutoCloseable {
   /** Deletes the copy's row but not its segments. */
   void deleteCopy(long copyId);
 
+  /** {@code copyId} need not have a {@link CopyRow}. */
   void appendSegment(long copyId, byte[] segment);
 
   /** Returns the copy's segments in the order in which they were appended. */

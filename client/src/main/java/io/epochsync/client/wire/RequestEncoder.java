@@ -54,7 +54,7 @@ public final class RequestEncoder {
   }
 
   /** '|' is the only character of an identifier that a URL path does not permit. */
-  private static String encodeSegment(String identifier) {
+  static String encodeSegment(String identifier) {
     return identifier.replace("|", "%7C");
   }
 

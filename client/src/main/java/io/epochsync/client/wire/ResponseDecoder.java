@@ -3,7 +3,9 @@ package io.epochsync.client.wire;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import io.epochsync.client.store.Identity;
+import io.epochsync.protocol.Limits;
 import io.epochsync.protocol.MalformedDataException;
 import io.epochsync.protocol.MutationResult;
 import io.epochsync.protocol.TeamRoute;
@@ -25,7 +27,14 @@ import org.jspecify.annotations.Nullable;
  * Stateless.
  */
 public final class ResponseDecoder {
-  static final JsonFactory JSON = new JsonFactory();
+  static final JsonFactory JSON =
+      JsonFactory.builder()
+          .streamReadConstraints(
+              StreamReadConstraints.builder()
+                  .maxNumberLength(Limits.MAX_REQUEST_BYTES)
+                  .maxNameLength(Limits.MAX_REQUEST_BYTES)
+                  .build())
+          .build();
 
   interface ElementReader<T> {
     T read(JsonParser parser) throws IOException;
@@ -143,20 +152,29 @@ public final class ResponseDecoder {
     return new Problem(status, code, detail, replicas, retryAfterMillis);
   }
 
-  private static <T> List<T> readArrayMember(
+  static <T> List<T> readArrayMember(
       byte[] body, String memberName, ElementReader<T> elementReader) {
     return requireMember(findArrayMember(body, memberName, elementReader), memberName);
   }
 
   private static <T> @Nullable List<T> findArrayMember(
       byte[] body, String memberName, ElementReader<T> elementReader) {
-    List<T> elements = null;
+    return findMember(body, memberName, parser -> readArray(parser, elementReader));
+  }
+
+  static <T> T readMember(byte[] body, String memberName, ElementReader<T> reader) {
+    return requireMember(findMember(body, memberName, reader), memberName);
+  }
+
+  private static <T> @Nullable T findMember(
+      byte[] body, String memberName, ElementReader<T> reader) {
+    T value = null;
     try (JsonParser parser = JSON.createParser(body)) {
       parser.nextToken();
       requireToken(parser, JsonToken.START_OBJECT);
       for (String name = nextMember(parser); name != null; name = nextMember(parser)) {
         if (name.equals(memberName)) {
-          elements = readArray(parser, elementReader);
+          value = reader.read(parser);
         } else {
           parser.skipChildren();
         }
@@ -165,7 +183,7 @@ public final class ResponseDecoder {
       throw new MalformedDataException(
           "response of " + body.length + " bytes is not valid JSON", e);
     }
-    return elements;
+    return value;
   }
 
   private static WriteStatus readStatus(JsonParser parser) throws IOException {

@@ -1,0 +1,176 @@
+import {
+  ATTACHMENT_FIELD,
+  CHUNK_BYTES,
+  computeKeyHash,
+  createDescriptor,
+  listChunkIndexes,
+} from '../protocol/attachment.js';
+import type { ValidAttachment } from '../protocol/attachment.js';
+import { JsonText } from '../protocol/json-text.js';
+import type { Operation } from '../protocol/operations.js';
+import type { Store, WriteBatch } from '../store/store.js';
+import type { UploadQueue } from './upload-queue.js';
+import { getWriteState } from './write-state.js';
+
+const KEY_PREFIX = 'upload/';
+
+/** An erasure in SQLite rewrites the whole file. */
+const MAX_PENDING_BYTES = 128 << 20;
+const MAX_PENDING_COUNT = 1000;
+
+/** An attachment whose bytes this device has, and the server may lack. */
+export interface Upload {
+  /** The key of its write. */
+  readonly key: string;
+  readonly patient: string;
+  readonly record: string;
+  readonly mediaType: string;
+  readonly size: number;
+  /** `write_rejected`, `bytes_lost`, or the code of the server's refusal, such as `not_found`. */
+  readonly failure?: string | undefined;
+  /** @internal */
+  readonly keyHash: string;
+}
+
+/** An attachment whose descriptor is in the operations of an edit. */
+export interface DescribedAttachment extends ValidAttachment {
+  readonly keyHash: string;
+}
+
+/**
+ * The attachments of this device's writes, until the server has every chunk, or they are purged or
+ * dismissed. An upload can outlive its write. Methods change memory at once and add their writes to
+ * `batch`. Metadata keys are `upload/KEY/RECORD`, and segment keys add `/INDEX`.
+ */
+export class PendingUploads {
+  private readonly uploadsById: Map<string, Upload>;
+
+  constructor(
+    private readonly store: Store,
+    private readonly batch: WriteBatch,
+    private readonly queue: UploadQueue,
+    metadata: ReadonlyMap<string, string>,
+  ) {
+    this.uploadsById = new Map(
+      [...metadata]
+        .filter(([id]) => id.startsWith(KEY_PREFIX))
+        .sort(([left], [right]) => (left < right ? -1 : 1))
+        .map(([id, json]) => [id, JSON.parse(json) as Upload]),
+    );
+  }
+
+  /** Returns the uploads in the order of their writing. */
+  listAll(): Upload[] {
+    return Array.from(this.uploadsById.values(), (upload) =>
+      this.isWriteRejected(upload) ? { ...upload, failure: 'write_rejected' } : upload,
+    );
+  }
+
+  /** Returns whether `upload` still exists, and the server has applied or held its write. */
+  isDue(upload: Upload): boolean {
+    const write = this.queue.get(upload.key);
+    return (
+      this.uploadsById.has(getUploadId(upload)) &&
+      (!write || !!write.result) &&
+      !this.isWriteRejected(upload)
+    );
+  }
+
+  /** Returns whether an upload has no operation left, whose purge a pull or a status call would report. */
+  hasUncheckedBytes(): boolean {
+    return [...this.uploadsById.values()].some(
+      ({ key, record }) =>
+        !this.queue
+          .getWithRetained(key)
+          ?.operations.some((operation) => operation.record === record),
+    );
+  }
+
+  /** Returns `operations` with the descriptors. Changes nothing, and throws a `RangeError` above the limits. */
+  async describeAttachments(
+    operations: readonly Operation[],
+    attachments: readonly ValidAttachment[],
+  ): Promise<{ operations: Operation[]; described: DescribedAttachment[] }> {
+    const all = [...this.uploadsById.values(), ...attachments];
+    const byteCount = all.reduce((sum, { size }) => sum + size, 0);
+    if (byteCount > MAX_PENDING_BYTES || all.length > MAX_PENDING_COUNT) {
+      throw new RangeError(
+        `${all.length} attachments with ${byteCount} bytes would await their upload, expected at most ${MAX_PENDING_COUNT} with ${MAX_PENDING_BYTES}; sync or dismiss some first`,
+      );
+    }
+    const result = { operations: [...operations], described: [] as DescribedAttachment[] };
+    for (const attachment of attachments) {
+      const descriptor = await createDescriptor(attachment);
+      const index = operations.map(({ record }) => record).lastIndexOf(attachment.record);
+      const operation = operations[index] as Operation;
+      result.operations[index] = {
+        ...operation,
+        set: new Map([...operation.set, [ATTACHMENT_FIELD, JsonText.of({ ...descriptor })]]),
+        unset: operation.unset.filter((name) => name !== ATTACHMENT_FIELD),
+      };
+      result.described.push({ ...attachment, keyHash: await computeKeyHash(descriptor) });
+    }
+    return result;
+  }
+
+  add(key: string, patient: string, { chunks, ...attachment }: DescribedAttachment): void {
+    const upload = { key, patient, ...attachment };
+    this.put(upload);
+    chunks.forEach((chunk, index) =>
+      this.batch.segments.set(`${getUploadId(upload)}/${index}`, chunk),
+    );
+  }
+
+  put(upload: Upload): void {
+    this.uploadsById.set(getUploadId(upload), upload);
+    this.batch.metadata.set(getUploadId(upload), JSON.stringify(upload));
+  }
+
+  /** Returns the changed upload, unless it has that `failure` already or is no longer due. */
+  setFailure(upload: Upload, failure: string | undefined): Upload | undefined {
+    if (!this.isDue(upload) || this.uploadsById.get(getUploadId(upload))?.failure === failure) {
+      return undefined;
+    }
+    this.put({ ...upload, failure });
+    return { ...upload, failure };
+  }
+
+  /** Deletes the uploads that match `predicate`, and returns whether there was one. */
+  removeWhere(predicate: (upload: Upload) => boolean, needsErasure = true): boolean {
+    const removed = [...this.uploadsById].filter(([, upload]) => predicate(upload));
+    for (const [id, { size }] of removed) {
+      this.uploadsById.delete(id);
+      this.batch.metadata.set(id, null);
+      listChunkIndexes(size).forEach((index) => this.batch.segments.set(`${id}/${index}`, null));
+      this.batch.erasesData ||= needsErasure;
+    }
+    return removed.length > 0;
+  }
+
+  /** Returns undefined if the platform has deleted the database since the write. */
+  async readChunk(upload: Upload, index: number): Promise<Uint8Array | undefined> {
+    return (await this.store.readSegments([`${getUploadId(upload)}/${index}`]))[0];
+  }
+
+  /** As `readChunk`, for all chunks. */
+  async readBytes(upload: Upload): Promise<Uint8Array | undefined> {
+    const bytes = new Uint8Array(upload.size);
+    for (const index of listChunkIndexes(upload.size)) {
+      const chunk = await this.readChunk(upload, index);
+      if (!chunk) {
+        return undefined;
+      }
+      bytes.set(chunk, index * CHUNK_BYTES);
+    }
+    return bytes;
+  }
+
+  private isWriteRejected({ key }: Upload): boolean {
+    const write = this.queue.get(key);
+    return write !== undefined && getWriteState(write) === 'rejected';
+  }
+}
+
+export function getUploadId({ key, record }: Upload): string {
+  return `${KEY_PREFIX}${key}/${record}`;
+}

@@ -1,0 +1,335 @@
+import assert from 'node:assert/strict';
+import { randomBytes } from 'node:crypto';
+import { cpSync, renameSync, rmSync } from 'node:fs';
+import { join } from 'node:path';
+import { after, before, it } from 'node:test';
+import { SyncClient } from '@epochsync/client';
+import { openSqliteStore } from '@epochsync/client/sqlite';
+import { createEdit, TestCluster, waitUntil } from './support/cluster.js';
+import { createTemporaryDirectory, findTextInFiles } from './support/files.js';
+
+const CHUNK_BYTES = 256 << 10;
+const MARKER = 'pixels-of-a-wound';
+
+let cluster;
+let scenarioCount = 0;
+
+before(async () => {
+  cluster = await TestCluster.start();
+});
+
+after(() => cluster?.stop());
+
+/** Creates a team with one patient, and a nurse's synced tablet. `hooks.fetch` and `hooks.commit` intercept its calls. */
+async function createScenario(context) {
+  const [team, user, patient] = ['team', 'nurse', 'patient'].map(
+    (name) => `${name}|${scenarioCount}`,
+  );
+  scenarioCount++;
+  await cluster.addMember(encodeURIComponent(team), encodeURIComponent(user));
+  await cluster.importPatients([
+    { patient, teams: [team], records: [{ record: 'chart', fields: {} }] },
+  ]);
+  const directory = createTemporaryDirectory();
+  const hooks = {};
+  const openDevice = async (device) => {
+    const store = await openSqliteStore(
+      join(device === 'tablet' ? directory : createTemporaryDirectory(), 'store.db'),
+    );
+    const commit = store.commit.bind(store);
+    const deviceHooks = device === 'tablet' ? hooks : {};
+    store.commit = async (...parameters) =>
+      deviceHooks.commit?.(...parameters) ?? commit(...parameters);
+    const client = await SyncClient.open({
+      baseUrls: cluster.urls,
+      getToken: () => cluster.createToken({ sub: user, device }),
+      fetch: async (url, request) =>
+        (await deviceHooks.fetch?.(url, request)) ?? fetch(url, request),
+      store,
+    });
+    context.after(() => client.close());
+    return client;
+  };
+  const bytes = new Uint8Array(Buffer.concat([Buffer.from(MARKER), randomBytes(2 * CHUNK_BYTES)]));
+  const tablet = await openDevice('tablet');
+  await tablet.sync();
+  return {
+    patient,
+    bytes,
+    tablet,
+    hooks,
+    openDevice,
+    edit: { patient, attachments: [{ record: 'photo', mediaType: 'image/jpeg', bytes }] },
+    isOnDisk: () => findTextInFiles(directory, [MARKER]) !== undefined,
+    reassignPatient: async () => {
+      await cluster.addMember('other', 'stranger');
+      await cluster.assignPatient(encodeURIComponent(patient), ['other']);
+    },
+    download: async () => {
+      const colleague = await openDevice('colleague');
+      await colleague.sync();
+      return (await colleague.downloadAttachment(patient, 'photo'))?.bytes;
+    },
+  };
+}
+
+/** Returns a `fetch` hook that lets `count` uploads of chunks pass, and then answers as a node without its store. */
+function failUploadsAfter(count) {
+  return (url, { method }) =>
+    method === 'PUT' && count-- <= 0
+      ? Response.json({ code: 'unavailable' }, { status: 503 })
+      : undefined;
+}
+
+async function listFailures(client) {
+  return (await client.listUploads()).map(({ failure }) => failure);
+}
+
+it('shows an offline photo, and resumes its upload after a restart', async (context) => {
+  const { patient, bytes, tablet, hooks, edit, openDevice, download } =
+    await createScenario(context);
+  const operations = [{ op: 'create', record: 'photo', set: { caption: 'heel' } }];
+  await tablet.write({ ...edit, operations });
+  hooks.fetch = () => Promise.reject(new Error('offline'));
+  assert.deepEqual(await tablet.downloadAttachment(patient, 'photo'), {
+    mediaType: 'image/jpeg',
+    bytes,
+  });
+
+  hooks.fetch = failUploadsAfter(1);
+  await tablet.sync();
+  await assert.rejects(download(), { code: 'attachment_pending' });
+  await assert.rejects(tablet.wipe(), { name: 'UnsentWritesError' });
+  await tablet.close();
+  hooks.fetch = failUploadsAfter(2);
+  const restarted = await openDevice('tablet');
+  const progress = [];
+  restarted.addListener('upload', ({ storedBytes }) => progress.push(storedBytes));
+  await restarted.sync();
+
+  assert.deepEqual(progress, [2 * CHUNK_BYTES, bytes.length]);
+  assert.deepEqual(await restarted.listUploads(), []);
+  assert.deepEqual(await download(), bytes);
+  assert.equal(
+    (await restarted.getPatient(patient)).records.get('photo').get('caption').toValue(),
+    'heel',
+  );
+  assert.equal(await restarted.downloadAttachment(patient, 'chart'), undefined);
+});
+
+it('refuses invalid attachments and those beyond the limits, and stores nothing of them', async (context) => {
+  const { patient, tablet, edit, isOnDisk } = await createScenario(context);
+  const write = (changes) =>
+    tablet.write({ patient, attachments: [{ ...edit.attachments[0], ...changes }] });
+  await assert.rejects(write({ bytes: 'text' }), /attachments\[0\].bytes must be a Uint8Array/);
+  await assert.rejects(write({ mediaType: 'jpeg' }), /mediaType/);
+  await assert.rejects(write({ bytes: new Uint8Array((64 << 20) + 1) }), RangeError);
+  await assert.rejects(
+    tablet.write({ ...edit, operations: [{ op: 'delete', record: 'photo' }] }),
+    /deletes record/,
+  );
+  const key = await write({ record: 'a', bytes: new Uint8Array(64 << 20) });
+  await write({ record: 'b', bytes: new Uint8Array(64 << 20) });
+  await assert.rejects(write({}), /would await their upload/);
+  assert.equal((await tablet.listWrites()).length, 2);
+
+  assert.equal(await tablet.dismissUpload(key), true);
+  await write({});
+  await tablet.wipe({ force: true });
+
+  assert.deepEqual(await tablet.listUploads(), []);
+  assert.equal(isOnDisk(), false);
+});
+
+it('uploads the photo of a patient that was reassigned meanwhile, for the reviewer', async (context) => {
+  const { patient, bytes, tablet, edit, reassignPatient, isOnDisk } = await createScenario(context);
+  const key = await tablet.write(edit);
+  await reassignPatient();
+
+  await tablet.sync();
+
+  const path = `/v1/admin/patients/${encodeURIComponent(patient)}/attachments/photo/chunks/0?key=${key}`;
+  const token = cluster.createToken({ sub: 'reviewer', scope: 'review:other' });
+  const response = await fetch(cluster.adminUrl + path, {
+    headers: { Authorization: `Bearer ${token}` },
+  });
+  assert.deepEqual(new Uint8Array(await response.arrayBuffer()), bytes.subarray(0, CHUNK_BYTES));
+  assert.deepEqual(await tablet.listUploads(), []);
+  await waitUntil(() => assert.equal(isOnDisk(), false));
+});
+
+for (const isLost of [false, true]) {
+  for (const records of [undefined, ['photo']]) {
+    it(`erases the pending bytes of a ${isLost ? 'lost' : 'visible'} patient at a ${records ? 'record' : 'patient'} purge`, async (context) => {
+      const { patient, tablet, hooks, edit, reassignPatient, isOnDisk } =
+        await createScenario(context);
+      const key = await tablet.write(edit);
+      hooks.fetch = failUploadsAfter(1);
+      await tablet.sync();
+      if (isLost) {
+        await reassignPatient();
+        await tablet.sync();
+        assert.equal(await tablet.readUpload(key, 'photo'), undefined);
+      }
+      assert.equal(isOnDisk(), true);
+
+      const { purge } = await cluster.purgeData(patient, records);
+      const confirmations = [];
+      hooks.fetch = (url, { body }) => {
+        if (url.endsWith('/pull') && !JSON.parse(body).isErasurePending && isLost) {
+          confirmations.push(isOnDisk());
+        }
+      };
+      await tablet.sync();
+
+      assert.deepEqual(await tablet.listUploads(), []);
+      assert.ok(!confirmations.includes(true));
+      await waitUntil(async () => {
+        await tablet.sync();
+        assert.deepEqual(
+          (await cluster.sendRequest('GET', `/v1/admin/purges/${purge}`)).pendingDevices,
+          [],
+        );
+      });
+      assert.equal(isOnDisk(), false);
+    });
+  }
+}
+
+it('returns no download that a purge has overtaken', async (context) => {
+  const { patient, tablet, hooks, edit } = await createScenario(context);
+  await tablet.write(edit);
+  await tablet.sync();
+  hooks.fetch = async (url, request) => {
+    const response = await fetch(url, request);
+    const buffered = new Response(await response.arrayBuffer(), response);
+    if (url.includes('/chunks/2')) {
+      await cluster.purgeData(patient, ['photo']);
+    }
+    return buffered;
+  };
+
+  await assert.rejects(tablet.downloadAttachment(patient, 'photo'), { code: 'not_found' });
+});
+
+it('keeps the bytes and reports the failure if a colleague deletes or replaces the record first', async (context) => {
+  const { patient, bytes, tablet, hooks, edit, openDevice } = await createScenario(context);
+  const key = await tablet.write({
+    patient,
+    attachments: [...edit.attachments, { ...edit.attachments[0], record: 'second' }],
+  });
+  hooks.fetch = failUploadsAfter(0);
+  await tablet.sync();
+  const colleague = await openDevice('colleague');
+  await colleague.sync();
+  await colleague.write({
+    patient,
+    operations: [{ op: 'delete', record: 'photo' }],
+    attachments: [{ ...edit.attachments[0], record: 'second', bytes: randomBytes(bytes.length) }],
+  });
+  await colleague.sync();
+  const events = [];
+  tablet.addListener('upload', ({ upload }) => events.push(upload.failure));
+
+  hooks.fetch = undefined;
+  await tablet.sync();
+  await tablet.sync();
+
+  assert.deepEqual(events, ['not_found', 'not_found']);
+  assert.deepEqual(await listFailures(tablet), ['not_found', 'not_found']);
+  assert.deepEqual(await tablet.readUpload(key, 'photo'), bytes);
+  assert.equal(await tablet.dismissUpload(key), true);
+  assert.deepEqual(await tablet.listUploads(), []);
+});
+
+it('confirms no purge while a full disk keeps the pending bytes', async (context) => {
+  const { patient, tablet, hooks, edit, isOnDisk } = await createScenario(context);
+  const key = await tablet.write(edit);
+  hooks.fetch = failUploadsAfter(0);
+  await tablet.sync();
+  const { purge } = await cluster.purgeData(patient, ['photo']);
+  const countPendingDevices = async () =>
+    (await cluster.sendRequest('GET', `/v1/admin/purges/${purge}`)).pendingDevices.length;
+  await waitUntil(async () => assert.equal(await countPendingDevices(), 1));
+  const pulls = [];
+  hooks.fetch = (url, { body }) => void (url.endsWith('/pull') && pulls.push(JSON.parse(body)));
+  hooks.commit = () => Promise.reject(new Error('the disk is full'));
+
+  await assert.rejects(tablet.sync(), { name: 'StoreError' });
+  pulls.length = 0;
+  await assert.rejects(tablet.sync(), { name: 'StoreError' });
+
+  assert.ok(pulls.length > 0 && pulls.every(({ isErasurePending }) => isErasurePending));
+  assert.equal(await tablet.readUpload(key, 'photo'), undefined);
+  assert.equal(isOnDisk(), true);
+  hooks.commit = undefined;
+  await waitUntil(async () => {
+    await tablet.sync();
+    assert.equal(await countPendingDevices(), 0);
+  });
+  assert.equal(isOnDisk(), false);
+});
+
+it('pushes a note and syncs while a following client uploads, without repeating a chunk', async (context) => {
+  const { patient, bytes, tablet, hooks, edit, download } = await createScenario(context);
+  const uploadUrls = [];
+  let resumeUpload;
+  hooks.fetch = async (url, { method }) => {
+    if (method === 'PUT' && uploadUrls.push(url) === 1) {
+      await new Promise((resolve) => (resumeUpload = resolve));
+    }
+  };
+  tablet.startFollowing();
+  await tablet.write(edit);
+  await waitUntil(() => assert.ok(resumeUpload));
+
+  await tablet.write(createEdit(patient, 'note', { text: 'urgent' }));
+  await tablet.sync();
+  assert.deepEqual(await tablet.listWrites(), []);
+  resumeUpload();
+
+  await waitUntil(async () => assert.deepEqual(await tablet.listUploads(), []));
+  assert.equal(uploadUrls.length, 3);
+  assert.deepEqual(await download(), bytes);
+});
+
+it('syncs records while the file store is down', async (context) => {
+  const { bytes, tablet, edit, download } = await createScenario(context);
+  await tablet.write(edit);
+  const [files, unmounted] = ['files', 'unmounted'].map((name) => join(cluster.directory, name));
+  renameSync(files, unmounted);
+  await tablet.sync().finally(() => renameSync(unmounted, files));
+  assert.deepEqual(await tablet.listWrites(), []);
+  assert.deepEqual(await listFailures(tablet), [undefined]);
+
+  await tablet.sync();
+
+  assert.deepEqual(await download(), bytes);
+});
+
+it('resumes an upload after a restore has lost its record', async (context) => {
+  const { bytes, tablet, hooks, edit, openDevice, download } = await createScenario(context);
+  const backup = createTemporaryDirectory();
+  const copyNodes = (source, target) =>
+    ['node-0', 'node-1', 'node-2'].forEach((node) => {
+      rmSync(join(target, node), { recursive: true, force: true });
+      cpSync(join(source, node), join(target, node), { recursive: true });
+    });
+  await tablet.close();
+  await cluster.restart(() => copyNodes(cluster.directory, backup));
+  const beforeRestore = await openDevice('tablet');
+  await beforeRestore.write(edit);
+  hooks.fetch = failUploadsAfter(1);
+  await beforeRestore.sync();
+  await beforeRestore.close();
+  await cluster.restart(() => copyNodes(backup, cluster.directory));
+  await cluster.sendRequest('POST', '/v1/admin/cluster/restores', { name: 'drill' });
+  await cluster.sendRequest('POST', '/v1/admin/cluster/open');
+
+  hooks.fetch = failUploadsAfter(2);
+  const afterRestore = await openDevice('tablet');
+  await afterRestore.sync();
+
+  assert.deepEqual(await afterRestore.listUploads(), []);
+  assert.deepEqual(await download(), bytes);
+});
