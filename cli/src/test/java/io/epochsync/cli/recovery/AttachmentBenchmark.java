@@ -8,6 +8,7 @@ import io.epochsync.cli.LocalClusterOptions;
 import io.epochsync.cli.admin.AdminRunner;
 import io.epochsync.protocol.AttachmentDescriptor;
 import java.net.URI;
+import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
@@ -31,6 +32,7 @@ import java.util.stream.Stream;
 final class AttachmentBenchmark {
   private static final int ATTACHMENT_COUNT = 8;
   private static final int CONNECTION_COUNT = 24;
+  private static final int CLIENT_COUNT = 6;
   private static final int ROUND_COUNT = 4;
   private static final int CHUNK_COUNT = AttachmentDescriptor.MAX_CHUNK_COUNT;
 
@@ -38,9 +40,19 @@ final class AttachmentBenchmark {
   private final LocalCluster cluster;
   private final String token;
 
+  /** One client has one I/O thread, which would be the limit. */
+  private final List<HttpClient> clients = new ArrayList<>();
+
   private AttachmentBenchmark(LocalCluster cluster) {
     this.cluster = cluster;
     token = cluster.createDeviceToken("nurse", "tablet");
+    for (int index = 0; index < CLIENT_COUNT; index++) {
+      clients.add(
+          HttpClient.newBuilder()
+              .version(HttpClient.Version.HTTP_1_1)
+              .sslContext(cluster.getHttpClient().sslContext())
+              .build());
+    }
     for (int index = 0; index < CHUNK_COUNT; index++) {
       chunks.add(new byte[AttachmentDescriptor.CHUNK_BYTES]);
       new Random(index).nextBytes(chunks.getLast());
@@ -129,8 +141,8 @@ final class AttachmentBenchmark {
 
   private byte[] send(String method, String path, byte[] body) throws Exception {
     HttpResponse<byte[]> response =
-        cluster
-            .getHttpClient()
+        clients
+            .get((int) (Thread.currentThread().threadId() % CLIENT_COUNT))
             .send(
                 HttpRequest.newBuilder(URI.create(cluster.getClientUrl(0) + path))
                     .header("Authorization", "Bearer " + token)
