@@ -4,9 +4,7 @@ import io.epochsync.client.runtime.Cancellable;
 import io.epochsync.client.store.StorageException;
 import io.epochsync.client.wire.Problem;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -25,11 +23,12 @@ final class Transfers implements RequestLoop.Observer {
   private final AttachmentUploader uploader;
   private final ReferenceDownloader downloader;
 
-  /** The completion of each sync that waits, by its future. */
-  private final Map<CompletableFuture<?>, Runnable> completions = new LinkedHashMap<>();
+  private final List<WaitingSync> syncs = new ArrayList<>();
 
   private @Nullable Cancellable refreshTimer;
   private @Nullable Long yieldStartMillis;
+
+  private record WaitingSync(CompletableFuture<?> future, Runnable completion) {}
 
   Transfers(SyncContext context, RequestLoop.Observer engine, List<String> baseUrls) {
     this.context = context;
@@ -49,7 +48,7 @@ final class Transfers implements RequestLoop.Observer {
    */
   void finishSync(CompletableFuture<?> sync, Runnable completion) {
     requestPasses();
-    completions.put(sync, completion);
+    syncs.add(new WaitingSync(sync, completion));
   }
 
   /** Call it when the server has answered a write, whose attachments may now be due. */
@@ -61,29 +60,29 @@ final class Transfers implements RequestLoop.Observer {
 
   /** Ends the wait of {@code sync}, whose timeout has passed. */
   void removeSync(CompletableFuture<?> sync) {
-    completions.remove(sync);
+    syncs.removeIf(waiting -> waiting.future == sync);
   }
 
   /** Starts what is due, and completes the syncs that are done. */
   void startRequests(BooleanSupplier hasUrgentRequest, boolean areTeamsCurrent) {
-    completions.keySet().removeIf(CompletableFuture::isDone);
+    syncs.removeIf(waiting -> waiting.future.isDone());
     updateRefreshTimer();
-    if (context.isFollowing || !completions.isEmpty()) {
-      pollLoops(hasUrgentRequest, areTeamsCurrent || !completions.isEmpty());
+    if (context.isFollowing || !syncs.isEmpty()) {
+      pollLoops(hasUrgentRequest, areTeamsCurrent || !syncs.isEmpty());
     }
     if (!downloader.isAwaited() && (context.isFollowing || !uploader.isAwaited())) {
-      List<Runnable> due = new ArrayList<>(completions.values());
-      completions.clear();
-      due.forEach(Runnable::run);
+      List<WaitingSync> due = new ArrayList<>(syncs);
+      syncs.clear();
+      due.forEach(waiting -> waiting.completion.run());
     }
-    if (!context.isFollowing && completions.isEmpty()) {
+    if (!context.isFollowing && syncs.isEmpty()) {
       close();
     }
   }
 
   /** Ends all requests. The engine completes the waiting syncs. */
   void close() {
-    completions.clear();
+    syncs.clear();
     uploader.stop();
     downloader.stop();
     updateRefreshTimer();
