@@ -11,8 +11,8 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /**
- * Counts the frames of clusters with two partitions for each node. {@code -Dgrowth.nodeCount} sets
- * the size of the larger one.
+ * Counts the frames of idle clusters, of reassignments and of a restart. {@code -Dgrowth.nodeCount}
+ * sets the size of the larger one.
  */
 final class NodeGrowthTest {
   private static final int SMALL_NODE_COUNT = 30;
@@ -22,6 +22,12 @@ final class NodeGrowthTest {
 
   /** A multiple of every periodic interval. */
   private static final long WINDOW_MILLIS = 3_000;
+
+  /**
+   * In a second, each of four peers gets five keepalives, a probe and an answer. The rest is the
+   * controller's.
+   */
+  private static final long MAX_IDLE_FRAMES_PER_NODE = 40 * WINDOW_MILLIS / 1_000;
 
   private static final long RECOVERY_MILLIS = 10_000;
 
@@ -33,10 +39,11 @@ final class NodeGrowthTest {
 
   @Test
   void costsDoNotGrowWithTheCluster() {
-    Costs small = new Measurement(SMALL_NODE_COUNT).measureCosts();
-    Costs large = new Measurement(LARGE_NODE_COUNT).measureCosts();
+    Costs small = new Measurement(SMALL_NODE_COUNT, 2).measureCosts();
+    Costs large = new Measurement(LARGE_NODE_COUNT, 2).measureCosts();
 
     String description = small + ", " + large;
+    assertThat(large.idleFramesPerNode).as(description).isLessThan(MAX_IDLE_FRAMES_PER_NODE);
     assertThat(large.idleFramesPerNode)
         .as(description)
         .isLessThan(MAX_GROWTH * small.idleFramesPerNode);
@@ -46,17 +53,30 @@ final class NodeGrowthTest {
     assertThat(large.restartLinkCount).as(description).isLessThan(SMALL_NODE_COUNT / 2);
   }
 
+  @Test
+  void idleFramesDoNotGrowWithThePartitions() {
+    long frameCount = new Measurement(SMALL_NODE_COUNT, 8).countIdleFrames();
+
+    assertThat(frameCount).isLessThan(MAX_IDLE_FRAMES_PER_NODE * SMALL_NODE_COUNT);
+  }
+
   private static final class Measurement {
     private final Scenario scenario;
     private final List<SimulatedNode> nodes;
     private final Set<Set<Integer>> links = new HashSet<>();
     private long frameCount;
 
-    Measurement(int nodeCount) {
+    Measurement(int nodeCount, int partitionsPerNode) {
       scenario =
           new Scenario(
               new ClusterShape(
-                  nodeCount, 2 * nodeCount, 3, 1 << 20, 1L << 30, Long.MAX_VALUE, 300_000));
+                  nodeCount,
+                  partitionsPerNode * nodeCount,
+                  3,
+                  1 << 20,
+                  1L << 30,
+                  Long.MAX_VALUE,
+                  300_000));
       nodes = scenario.cluster.getNodes();
       nodes.forEach(node -> node.setDiskSpace(new DiskSpace(100L << 30, 1L << 30)));
       scenario.cluster.setFrameListener(
@@ -71,9 +91,8 @@ final class NodeGrowthTest {
         scenario.awaitResult(scenario.administrator.createTeam("t" + index));
         scenario.importPatient("p" + index, "t" + index);
       }
-      scenario.scheduler.runFor(RECOVERY_MILLIS);
 
-      long idleFrameCount = countFrames(WINDOW_MILLIS, () -> {});
+      long idleFrameCount = countIdleFrames();
       Set<Set<Integer>> idleLinks = Set.copyOf(links);
       long reassignmentFrameCount =
           countFrames(WINDOW_MILLIS, this::reassignPatients) - idleFrameCount;
@@ -84,6 +103,11 @@ final class NodeGrowthTest {
           (double) idleFrameCount / nodes.size(),
           (double) reassignmentFrameCount / REASSIGNMENT_COUNT,
           links.size());
+    }
+
+    long countIdleFrames() {
+      scenario.scheduler.runFor(RECOVERY_MILLIS);
+      return countFrames(WINDOW_MILLIS, () -> {});
     }
 
     private void reassignPatients() {

@@ -22,7 +22,8 @@ final class MessageCodec {
   private enum Type {
     RPC_REQUEST,
     RPC_RESPONSE,
-    GROUP_MESSAGE
+    GROUP_MESSAGE,
+    KEEPALIVE
   }
 
   /** The ordinals are part of the wire format. */
@@ -39,6 +40,7 @@ final class MessageCodec {
     PROBE_RESPONSE
   }
 
+  private static final int QUIESCENT_GROUP_BYTES = 7;
   private static final Type[] TYPES = Type.values();
   private static final BodyType[] BODY_TYPES = BodyType.values();
 
@@ -64,6 +66,12 @@ final class MessageCodec {
             .writeLong(response.callId())
             .writeBoolean(response.isFailure());
         Encoding.writeBytes(output, response.payload());
+      }
+      case PeerMessage.Keepalive keepalive -> {
+        writeType(output, Type.KEEPALIVE).writeInt(keepalive.groups().size());
+        for (PeerMessage.QuiescentGroup group : keepalive.groups()) {
+          output.writeShort(group.group()).writeInt(group.term()).writeBoolean(group.isLeader());
+        }
       }
       case GroupMessage envelope -> {
         writeType(output, Type.GROUP_MESSAGE)
@@ -109,6 +117,14 @@ final class MessageCodec {
               input.readLong(), input.readShort(), input.readInt(), Encoding.readBytes(input));
       case RPC_RESPONSE ->
           new RpcResponse(input.readLong(), input.readBoolean(), Encoding.readBytes(input));
+      case KEEPALIVE ->
+          new PeerMessage.Keepalive(
+              Stream.generate(
+                      () ->
+                          new PeerMessage.QuiescentGroup(
+                              input.readUnsignedShort(), input.readInt(), input.readBoolean()))
+                  .limit(Encoding.readCount(input, QUIESCENT_GROUP_BYTES))
+                  .toList());
       case GROUP_MESSAGE ->
           new GroupMessage(
               input.readUnsignedShort(),

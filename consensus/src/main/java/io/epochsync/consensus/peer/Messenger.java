@@ -51,6 +51,8 @@ public final class Messenger implements PeerRpc {
   public interface Listener {
     void onMessage(int sourceNode, PeerMessage.GroupMessage message);
 
+    void onKeepalive(int sourceNode, PeerMessage.QuiescentGroup group);
+
     /** Reports that the process of {@code node} is not running. */
     void onNodeDown(int node);
 
@@ -231,6 +233,8 @@ public final class Messenger implements PeerRpc {
     }
     switch (message) {
       case PeerMessage.GroupMessage envelope -> listener.onMessage(sourceNode, envelope);
+      case PeerMessage.Keepalive keepalive ->
+          keepalive.groups().forEach(group -> listener.onKeepalive(sourceNode, group));
       case PeerMessage.RpcRequest request -> serveRequest(sourceNode, request);
       case PeerMessage.RpcResponse response -> {
         if (response.isFailure()) {

@@ -1,5 +1,7 @@
 package io.epochsync.consensus.peer;
 
+import java.util.List;
+
 /** A message between nodes. A frame of the network holds any number of them. */
 public sealed interface PeerMessage {
   /**
@@ -10,6 +12,15 @@ public sealed interface PeerMessage {
   record GroupMessage(
       int group, long senderGeneration, long targetGeneration, int term, RaftMessage body)
       implements PeerMessage {}
+
+  /**
+   * Replaces the heartbeats and their responses of all quiescent groups that two nodes share. It
+   * confirms no read, and {@code groups} is never empty.
+   */
+  record Keepalive(List<QuiescentGroup> groups) implements PeerMessage {}
+
+  /** The sender leads {@code group} in {@code term}, or else has heard the receiver lead it. */
+  record QuiescentGroup(int group, int term, boolean isLeader) {}
 
   /**
    * A request to the shard that owns {@code group}, or to each one if that is {@link #ALL_SHARDS}.

@@ -8,12 +8,14 @@ import io.epochsync.consensus.runtime.Network;
 import io.epochsync.consensus.runtime.Shard;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,6 +31,9 @@ public final class PeerTransport implements Network.Receiver {
   private static final Logger LOGGER = LoggerFactory.getLogger(PeerTransport.class);
   private static final int MAX_SPARE_BUFFERS = 8;
 
+  /** All shards tick at the same time, and their keepalives are merged for this long. */
+  private static final long KEEPALIVE_DELAY_MILLIS = 6;
+
   private final Shard main;
   private final EventLoop loop;
   private final Network network;
@@ -36,6 +41,8 @@ public final class PeerTransport implements Network.Receiver {
   private final AtomicReferenceArray<Messenger> messengers;
   private final ShardInboxes inboxes;
   private final NavigableMap<Integer, ByteBuf> openFrames = new TreeMap<>();
+  private final Map<Integer, List<PeerMessage.QuiescentGroup>> quiescentGroupsByNode =
+      new TreeMap<>();
   private final Deque<ByteBuf> spareBuffers = new ArrayDeque<>();
   private final Runnable flushTask = this::flush;
   private EventLoop.@Nullable Timer flushTimer;
@@ -63,19 +70,16 @@ public final class PeerTransport implements Network.Receiver {
 
   @Override
   public void onFrame(int sourceNode, byte[] frame) {
-    Messenger mainMessenger = getMessenger(Shard.MAIN_INDEX);
-    if (!mainMessenger.acceptFrame(sourceNode)) {
+    if (!getMessenger(Shard.MAIN_INDEX).acceptFrame(sourceNode)) {
       return;
     }
     for (PeerMessage message : decodeFrame(sourceNode, frame)) {
-      int targetIndex = inboxes.getTargetIndex(message);
-      if (targetIndex == Shard.MAIN_INDEX) {
-        mainMessenger.dispatch(sourceNode, message);
+      if (message instanceof PeerMessage.Keepalive keepalive) {
+        keepalive.groups().stream()
+            .collect(Collectors.groupingBy(group -> main.getOwnerIndex(group.group())))
+            .forEach((_, groups) -> routeMessage(sourceNode, new PeerMessage.Keepalive(groups)));
       } else {
-        if (inboxes.isEmpty()) {
-          loop.executeUrgent(inboxes::deliverMessages);
-        }
-        inboxes.addMessage(targetIndex, sourceNode, message);
+        routeMessage(sourceNode, message);
       }
     }
   }
@@ -109,19 +113,11 @@ public final class PeerTransport implements Network.Receiver {
 
   void sendMessages(List<Envelope> envelopes) {
     for (Envelope envelope : envelopes) {
-      ByteBuf frame =
-          openFrames.computeIfAbsent(
-              envelope.node(),
-              _ -> spareBuffers.isEmpty() ? Encoding.allocate(1_024) : spareBuffers.pop());
-      MessageCodec.write(frame, envelope.message());
-      if (frame.writerIndex() >= FRAME_BYTES) {
-        openFrames.remove(envelope.node());
-        sendFrame(envelope.node(), frame);
+      if (envelope.message() instanceof PeerMessage.Keepalive keepalive) {
+        holdKeepalive(envelope.node(), keepalive);
+      } else {
+        writeMessage(envelope.node(), envelope.message());
       }
-    }
-    if (!isFlushScheduled) {
-      isFlushScheduled = true;
-      loop.executeAfterBatch(flushTask);
     }
   }
 
@@ -130,6 +126,46 @@ public final class PeerTransport implements Network.Receiver {
     ByteBuf frame = Encoding.allocate(message.payload().length + 32);
     MessageCodec.write(frame, message);
     network.sendBulk(node, frame.array(), frame.writerIndex());
+  }
+
+  private void routeMessage(int sourceNode, PeerMessage message) {
+    int targetIndex = inboxes.getTargetIndex(message);
+    if (targetIndex == Shard.MAIN_INDEX) {
+      getMessenger(Shard.MAIN_INDEX).dispatch(sourceNode, message);
+    } else {
+      if (inboxes.isEmpty()) {
+        main.sendTask(Shard.MAIN_INDEX, inboxes::deliverMessages);
+      }
+      inboxes.addMessage(targetIndex, sourceNode, message);
+    }
+  }
+
+  private void holdKeepalive(int node, PeerMessage.Keepalive keepalive) {
+    if (quiescentGroupsByNode.isEmpty()) {
+      loop.schedule(KEEPALIVE_DELAY_MILLIS, this::sendKeepalives);
+    }
+    quiescentGroupsByNode.computeIfAbsent(node, _ -> new ArrayList<>()).addAll(keepalive.groups());
+  }
+
+  private void sendKeepalives() {
+    quiescentGroupsByNode.forEach(
+        (node, groups) -> writeMessage(node, new PeerMessage.Keepalive(groups)));
+    quiescentGroupsByNode.clear();
+  }
+
+  private void writeMessage(int node, PeerMessage message) {
+    ByteBuf frame =
+        openFrames.computeIfAbsent(
+            node, _ -> spareBuffers.isEmpty() ? Encoding.allocate(1_024) : spareBuffers.pop());
+    MessageCodec.write(frame, message);
+    if (frame.writerIndex() >= FRAME_BYTES) {
+      openFrames.remove(node);
+      sendFrame(node, frame);
+    }
+    if (!isFlushScheduled) {
+      isFlushScheduled = true;
+      loop.executeAfterBatch(flushTask);
+    }
   }
 
   private static List<PeerMessage> decodeFrame(int sourceNode, byte[] frame) {

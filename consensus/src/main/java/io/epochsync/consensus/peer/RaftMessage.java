@@ -44,7 +44,17 @@ public sealed interface RaftMessage {
       boolean isDiskFull,
       boolean isDiskExhausted,
       boolean isStoreHung)
-      implements RaftMessage {}
+      implements RaftMessage {
+    /** Returns whether the log is applied up to its end at {@code index}, and has no fault. */
+    public boolean permitsQuiescence(long index, long slowSyncMillis) {
+      return lastIndex == index
+          && appliedIndex == index
+          && syncLatencyMillis < slowSyncMillis
+          && !isDiskFull
+          && !isDiskExhausted
+          && !isStoreHung;
+    }
+  }
 
   /**
    * A request for a vote or a pre-vote.

@@ -25,6 +25,9 @@ final class ShardInboxes {
   int getTargetIndex(PeerMessage message) {
     return switch (message) {
       case PeerMessage.GroupMessage envelope -> shard.getOwnerIndex(envelope.group());
+      // The transport has divided it by shard.
+      case PeerMessage.Keepalive keepalive ->
+          shard.getOwnerIndex(keepalive.groups().getFirst().group());
       case PeerMessage.RpcRequest request -> shard.getOwnerIndex(request.group());
       // A response to an earlier process can name a shard that this one lacks.
       case PeerMessage.RpcResponse response ->

@@ -21,6 +21,10 @@ import org.jspecify.annotations.Nullable;
  *   <li>Streaming: entries are sent without waiting, up to a window of unacknowledged bytes.
  *   <li>Transferring: the log no longer has the next entry, so a snapshot is sent.
  * </ul>
+ *
+ * <p>A streaming link is also quiescent while the member has applied the whole log and is healthy.
+ * The nodes' keepalives then replace its heartbeats. A new entry, a response with a fault, or a
+ * short silence ends that, so every failure is handled by ordinary messages.
  */
 final class FollowerLink {
   private static final int MAX_REQUEST_BYTES = 256 << 10;
@@ -51,6 +55,9 @@ final class FollowerLink {
 
   /** The log is about to lose the entries up to this index. */
   private long erasedIndex;
+
+  /** The end of the log as of a response that permits quiescence, or else -1. */
+  private long quiescentIndex = -1;
 
   private int attempt;
   private boolean isSearching;
@@ -192,6 +199,17 @@ final class FollowerLink {
     context.sender().send(log, member, createHeartbeat(sequence));
   }
 
+  /** The member's keepalive follows the leader's by up to one heartbeat interval. */
+  boolean isQuiescent() {
+    return isIdle() && getSilenceMillis() < context.config().heartbeatMillis() * 5 / 2;
+  }
+
+  void onKeepalive() {
+    if (isIdle()) {
+      responseMillis = context.getActiveMillis();
+    }
+  }
+
   /** Recovers from lost messages. Call it once per heartbeat interval. */
   void checkProgress() {
     if (!isResponsive()) {
@@ -242,6 +260,13 @@ final class FollowerLink {
     isDiskExhausted = response.isDiskExhausted();
     isStoreHung = response.isStoreHung();
     hasApplyBacklog = response.appliedIndex() < requiredAppliedIndex;
+    // Sequence 0 answers a keepalive that the member could not confirm.
+    quiescentIndex =
+        response.sequence() != 0
+                && response.permitsQuiescence(
+                    log.getLastIndex(), context.config().getSlowSyncMillis())
+            ? log.getLastIndex()
+            : -1;
     if (response.lastIndex() < matchIndex) {
       discardAcknowledgements();
     }
@@ -269,6 +294,12 @@ final class FollowerLink {
     cancelTransfer();
   }
 
+  private boolean isIdle() {
+    return quiescentIndex == log.getLastIndex()
+        && matchIndex == quiescentIndex
+        && sentCommitIndex == quiescentIndex;
+  }
+
   private boolean isVoter() {
     return log.getConfiguration().voters().contains(member);
   }
@@ -289,6 +320,7 @@ final class FollowerLink {
     attempt++;
     isSearching = true;
     isKeepingUp = false;
+    quiescentIndex = -1;
     sentCommitIndex = 0;
     unacknowledged.clear();
     unacknowledgedBytes = 0;

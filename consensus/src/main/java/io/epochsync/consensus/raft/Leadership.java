@@ -35,6 +35,7 @@ final class Leadership {
   private long sentSequence;
   private long confirmedSequence;
   private boolean isHeartbeatDue;
+  private boolean isConfirmationDue;
   private boolean isFlushScheduled;
   private boolean isCommitNoticeScheduled;
   private boolean isElectionRequested;
@@ -100,7 +101,7 @@ final class Leadership {
   }
 
   CompletableFuture<Void> confirmLeadership() {
-    isHeartbeatDue = true;
+    isConfirmationDue = true;
     scheduleFlush();
     return pending.addRead(sentSequence + 1, log.getCommitIndex(), context.getActiveMillis());
   }
@@ -133,6 +134,14 @@ final class Leadership {
     scheduleFlush();
   }
 
+  void onKeepalive(int node) {
+    for (FollowerLink link : links) {
+      if (link.getMember().node() == node) {
+        link.onKeepalive();
+      }
+    }
+  }
+
   /**
    * Lets the followers have all entries. Entries wait for the start of the leader's own write,
    * which their commit needs anyway, so that one frame carries those of all groups.
@@ -159,6 +168,8 @@ final class Leadership {
   /** Call it once per heartbeat interval. */
   void sendHeartbeats() {
     isHeartbeatDue = true;
+    // The heartbeats of a read may have been lost.
+    isConfirmationDue |= pending.hasReads();
     isElectionRequested = false;
     hasQuorumWithSpace = hasQuorumWithout(FollowerLink::isDiskFull);
     hasQuorumWithReserve = hasQuorumWithout(FollowerLink::isDiskExhausted);
@@ -237,7 +248,7 @@ final class Leadership {
     if (isClosed) {
       return;
     }
-    sentSequence += isHeartbeatDue ? 1 : 0;
+    sentSequence += isHeartbeatDue || isConfirmationDue ? 1 : 0;
     for (FollowerLink link : links) {
       // A member that is low on space gets entries only if they cannot commit without it, or
       // before their erasure.
@@ -246,14 +257,17 @@ final class Leadership {
       } else {
         link.sendErasedEntries(releasedIndex);
       }
-      if (isHeartbeatDue) {
+      if (isConfirmationDue || (isHeartbeatDue && !link.isQuiescent())) {
         link.sendHeartbeat(sentSequence);
+      } else if (isHeartbeatDue) {
+        context.sender().sendKeepalive(log, link.getMember(), true);
       } else if (!isCommitNoticeScheduled && link.lacksCommitIndex()) {
         isCommitNoticeScheduled = true;
         context.scheduler().scheduleDeferred(this::sendCommitNotices);
       }
     }
     isHeartbeatDue = false;
+    isConfirmationDue = false;
     requestElectionIfDrained();
     completeReads();
   }

@@ -8,6 +8,7 @@ import io.epochsync.consensus.peer.PeerMessage;
 import io.epochsync.consensus.peer.RaftMessage;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 
 /** Addresses the replicas' messages, and holds those that depend on unsynced records. */
 final class MessageSender {
@@ -28,6 +29,15 @@ final class MessageSender {
   /** Sends a message that makes no claim about this node's disk. */
   void send(GroupLog log, Member target, RaftMessage body) {
     messenger.send(target.node(), createMessage(log, target, body));
+  }
+
+  /** Lists the group of {@code log} in the next {@link PeerMessage.Keepalive} to {@code target}. */
+  void sendKeepalive(GroupLog log, Member target, boolean isLeader) {
+    messenger.send(
+        target.node(),
+        new PeerMessage.Keepalive(
+            List.of(
+                new PeerMessage.QuiescentGroup(log.getGroup(), log.getCurrentTerm(), isLeader))));
   }
 
   /** Sends a message once everything that {@code log} holds now is durable. */

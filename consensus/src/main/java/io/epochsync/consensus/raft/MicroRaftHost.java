@@ -50,7 +50,7 @@ final class MicroRaftHost implements RaftHost {
   private final Map<Integer, Replica> replicas = new LinkedHashMap<>();
   private final Set<Integer> damagedGroups = new HashSet<>();
   private @Nullable RaftHosts allHosts;
-  private long nextHeartbeatMillis = Long.MIN_VALUE;
+  private long nextHeartbeatTick;
   private volatile long lastTickMillis;
   private boolean isClosed;
 
@@ -315,17 +315,21 @@ final class MicroRaftHost implements RaftHost {
     if (isClosed) {
       return;
     }
-    long heartbeatMillis = context.config().heartbeatMillis();
-    long tickMillis = heartbeatMillis / TICKS_PER_HEARTBEAT;
-    loop.schedule(tickMillis, this::runTick);
+    long tickMillis = context.config().heartbeatMillis() / TICKS_PER_HEARTBEAT;
     lastTickMillis = loop.getMonotonicMillis();
+    // All shards count from the same time, so that their heartbeats share frames.
+    long tickNumber =
+        (lastTickMillis - getAllHosts().getStartMillis() + tickMillis / 4) / tickMillis;
+    loop.schedule(
+        getAllHosts().getStartMillis() + (tickNumber + 1) * tickMillis - lastTickMillis,
+        this::runTick);
     // No shard receives a message while the main one, which reads the sockets, is stalled.
     boolean isMainStalled =
         lastTickMillis - getAllHosts().getMainHost().lastTickMillis > 2 * tickMillis;
     context.scheduler().advanceClock(isMainStalled ? 0 : 2 * tickMillis);
-    boolean isHeartbeatDue = loop.getMonotonicMillis() >= nextHeartbeatMillis;
+    boolean isHeartbeatDue = tickNumber >= nextHeartbeatTick;
     if (isHeartbeatDue) {
-      nextHeartbeatMillis = loop.getMonotonicMillis() + heartbeatMillis - tickMillis / 2;
+      nextHeartbeatTick = (tickNumber / TICKS_PER_HEARTBEAT + 1) * TICKS_PER_HEARTBEAT;
       compactor.advance();
     }
     for (Replica replica : List.copyOf(replicas.values())) {
@@ -428,6 +432,14 @@ final class MicroRaftHost implements RaftHost {
       } else if (message.body() instanceof RaftMessage.ProbeResponse response
           && !response.lostNodes().equals(getLostNodes())) {
         getAllHosts().sendToLostNodes(shard, registry -> registry.requestExchange(sourceNode));
+      }
+    }
+
+    @Override
+    public void onKeepalive(int sourceNode, PeerMessage.QuiescentGroup group) {
+      Replica replica = replicas.get(group.group());
+      if (replica != null) {
+        replica.onKeepalive(sourceNode, group);
       }
     }
 

@@ -32,6 +32,14 @@ final class Participant {
   private final Election election;
   private @Nullable Leadership leadership;
 
+  /**
+   * Until this time, the node's keepalives answer the leader's, which was sent in {@link
+   * #keepaliveTerm}.
+   */
+  private long keepaliveEndMillis;
+
+  private int keepaliveTerm;
+
   Participant(HostContext context, Replica replica, RestartGuard guard) {
     this.context = context;
     this.replica = replica;
@@ -103,6 +111,28 @@ final class Participant {
     }
   }
 
+  /** A keepalive changes no term and names no new leader. If it is ignored, a heartbeat follows. */
+  void onKeepalive(int node, PeerMessage.QuiescentGroup group) {
+    Member leader = core.getLeader();
+    if (isRemoved() || group.term() != log.getCurrentTerm() || leader == null) {
+      return;
+    }
+    if (!group.isLeader() && leadership != null) {
+      leadership.onKeepalive(node);
+    } else if (group.isLeader() && leader.node() == node) {
+      election.onLeaderContact();
+      RaftMessage.HeartbeatResponse response = createHeartbeatResponse(0);
+      long lastIndex = log.getLastIndex();
+      if (Math.min(log.getCommitIndex(), replica.getAppliedIndex()) == lastIndex
+          && response.permitsQuiescence(lastIndex, context.config().getSlowSyncMillis())) {
+        keepaliveEndMillis = context.getActiveMillis() + context.config().heartbeatMillis() * 3 / 2;
+        keepaliveTerm = group.term();
+      } else {
+        context.sender().send(log, leader, response);
+      }
+    }
+  }
+
   void onSynced() {
     election.onSynced();
     if (leadership != null && core.isLeader()) {
@@ -121,6 +151,13 @@ final class Participant {
       return;
     }
     if (leadership == null) {
+      Member leader = core.getLeader();
+      if (isHeartbeatDue
+          && leader != null
+          && keepaliveTerm == log.getCurrentTerm()
+          && context.getActiveMillis() < keepaliveEndMillis) {
+        context.sender().sendKeepalive(log, leader, false);
+      }
       if (election.isCampaignDue() && canCampaign()) {
         election.startPreVote();
       }
@@ -242,19 +279,18 @@ final class Participant {
   }
 
   private void respondToHeartbeat(Member leader, long sequence) {
-    context
-        .sender()
-        .send(
-            log,
-            leader,
-            new RaftMessage.HeartbeatResponse(
-                sequence,
-                log.getLastIndex(),
-                replica.getReadyIndex(),
-                context.wal().getSyncLatencyMillis(),
-                context.wal().isDiskFull(),
-                context.wal().isDiskExhausted(),
-                replica.isStoreHung()));
+    context.sender().send(log, leader, createHeartbeatResponse(sequence));
+  }
+
+  private RaftMessage.HeartbeatResponse createHeartbeatResponse(long sequence) {
+    return new RaftMessage.HeartbeatResponse(
+        sequence,
+        log.getLastIndex(),
+        replica.getReadyIndex(),
+        context.wal().getSyncLatencyMillis(),
+        context.wal().isDiskFull(),
+        context.wal().isDiskExhausted(),
+        replica.isStoreHung());
   }
 
   private void followLeader(Member leader) {

@@ -23,10 +23,12 @@ public final class RaftHosts {
   private final Shard main;
   private final List<MicroRaftHost> hosts;
   private final LostNodeRegistry lostNodes;
+  private final long startMillis;
 
   private RaftHosts(Shard main, Disk disk, int localNode, List<MicroRaftHost> hosts) {
     this.main = main;
     this.hosts = hosts;
+    startMillis = main.getLoop().getMonotonicMillis();
     lostNodes =
         new LostNodeRegistry(
             main.getLoop(),
@@ -80,6 +82,10 @@ public final class RaftHosts {
                           network.start(clusterId, localNode, transport);
                           return List.copyOf(hosts);
                         }));
+  }
+
+  long getStartMillis() {
+    return startMillis;
   }
 
   MicroRaftHost getMainHost() {

@@ -363,9 +363,16 @@ final class Replica implements RaftReplica, EntryApplier.Listener {
       participant.onProbe(sender, message);
     } else {
       participant.onMessage(sender, message);
-      hasLostMajority &= sender.node() != getLeaderNode() || !hasAppliedCurrentTerm();
+      noteLeaderContact(sender.node());
     }
     finishEvent();
+  }
+
+  void onKeepalive(int node, PeerMessage.QuiescentGroup group) {
+    if (participant != null) {
+      participant.onKeepalive(node, group);
+      noteLeaderContact(node);
+    }
   }
 
   void onNodeDown(int node) {
@@ -454,6 +461,10 @@ final class Replica implements RaftReplica, EntryApplier.Listener {
     noteRecovery();
     applier.scheduleTurn();
     administration.checkTransfer();
+  }
+
+  private void noteLeaderContact(int senderNode) {
+    hasLostMajority &= senderNode != getLeaderNode() || !hasAppliedCurrentTerm();
   }
 
   private boolean hasAppliedCurrentTerm() {

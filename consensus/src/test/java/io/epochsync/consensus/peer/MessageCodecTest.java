@@ -94,6 +94,11 @@ final class MessageCodecTest {
     messages.add(
         new PeerMessage.RpcResponse(
             values.createLong(), values.createBoolean(), values.createBytes()));
+    messages.add(
+        new PeerMessage.Keepalive(
+            List.of(
+                new PeerMessage.QuiescentGroup(values.createGroup(), values.createInt(), true),
+                new PeerMessage.QuiescentGroup(values.createGroup(), values.createInt(), false))));
     return messages;
   }
 }

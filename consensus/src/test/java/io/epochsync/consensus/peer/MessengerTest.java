@@ -65,6 +65,9 @@ final class MessengerTest {
     public void onMessage(int sourceNode, PeerMessage.GroupMessage message) {}
 
     @Override
+    public void onKeepalive(int sourceNode, PeerMessage.QuiescentGroup group) {}
+
+    @Override
     public void onNodeDown(int node) {}
 
     @Override

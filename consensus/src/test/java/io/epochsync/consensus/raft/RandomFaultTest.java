@@ -31,18 +31,27 @@ final class RandomFaultTest {
   /** It is declared lost while it may be running, and keeps being restarted. */
   private static final int LOST_NODE = 0;
 
-  @ParameterizedTest(name = "{0} voters, {1} spare nodes, {2} lost disks, lost node: {3}")
+  @ParameterizedTest(
+      name = "{0} voters, {1} spare nodes, {2} lost disks, lost node: {3}, requests within {4} ms")
   @CsvSource({
-    "1,0,0,false",
-    "3,0,1,false",
-    "5,0,2,false",
-    "3,3,0,false",
-    "3,3,1,false",
-    "3,0,0,true",
-    "5,0,1,true"
+    "1,0,0,false,60",
+    "3,0,1,false,60",
+    "5,0,2,false,60",
+    "3,3,0,false,60",
+    "3,3,1,false,60",
+    "3,0,0,true,60",
+    "5,0,1,true,60",
+    // Groups become quiescent between these requests.
+    "3,0,1,false,1200",
+    "5,0,2,false,1200",
+    "3,3,1,false,1200"
   })
   void replicasAgreeAndRecover(
-      int voterCount, int spareCount, int maxLostDisks, boolean losesNode) {
+      int voterCount,
+      int spareCount,
+      int maxLostDisks,
+      boolean losesNode,
+      int maxRequestGapMillis) {
     long firstSeed = Long.getLong("consensus.firstSeed", 0);
     int seedCount = Integer.getInteger("consensus.seedCount", 40);
     long acknowledgedCount =
@@ -51,7 +60,14 @@ final class RandomFaultTest {
             .map(
                 seed -> {
                   try {
-                    return new Run(seed, voterCount, spareCount, maxLostDisks, losesNode).execute();
+                    return new Run(
+                            seed,
+                            voterCount,
+                            spareCount,
+                            maxLostDisks,
+                            losesNode,
+                            maxRequestGapMillis)
+                        .execute();
                   } catch (AssertionError | RuntimeException e) {
                     throw new AssertionError(
                         "reproduce with -Dconsensus.firstSeed=" + seed + " -Dconsensus.seedCount=1",
@@ -68,6 +84,7 @@ final class RandomFaultTest {
     private final boolean changesMembers;
     private final int maxLostDisks;
     private final boolean losesNode;
+    private final int maxRequestGapMillis;
     private final Map<Integer, SimulatedDisk> diskCopies = new HashMap<>();
 
     /** For each node with a lost disk, the index in each group that it must apply to be whole. */
@@ -75,8 +92,15 @@ final class RandomFaultTest {
 
     private boolean isLoadRunning = true;
 
-    Run(long seed, int voterCount, int spareCount, int maxLostDisks, boolean losesNode) {
+    Run(
+        long seed,
+        int voterCount,
+        int spareCount,
+        int maxLostDisks,
+        boolean losesNode,
+        int maxRequestGapMillis) {
       this.losesNode = losesNode;
+      this.maxRequestGapMillis = maxRequestGapMillis;
       this.changesMembers = spareCount > 0;
       this.maxLostDisks = maxLostDisks;
       this.cluster =
@@ -130,7 +154,7 @@ final class RandomFaultTest {
         }
       }
       if (isLoadRunning) {
-        cluster.scheduler.scheduleMillis(random.nextInt(60), this::sendRequests);
+        cluster.scheduler.scheduleMillis(random.nextInt(maxRequestGapMillis), this::sendRequests);
       }
     }
 
