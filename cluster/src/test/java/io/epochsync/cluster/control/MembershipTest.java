@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -40,6 +41,34 @@ class MembershipTest {
     List<Node> nodes = cluster.assertFullyReplicated().nodes();
     assertThat(nodes).extracting(Node::replicaCount).containsOnly(6);
     assertThat(nodes).extracting(Node::leaderCount).containsOnly(2);
+  }
+
+  @Test
+  void grownClusterReturnsToCopysetsUnderWrites() {
+    TestCluster grown = TestCluster.createRunning(9, 48);
+    IntStream.range(0, 9).forEach(_ -> grown.startNewNode(false));
+    Predicate<ClusterStatus> isGrown = status -> status.nodes().size() == 18 && status.isSettled();
+    assertThat(countMostPeers(grown.waitForStatus(isGrown))).isGreaterThan(8);
+
+    grown.waitForStatus(isGrown.and(status -> countMostPeers(status) <= 8));
+
+    assertThat(grown.assertFullyReplicated().nodes())
+        .extracting(Node::replicaCount)
+        .containsOnly(8);
+  }
+
+  private static long countMostPeers(ClusterStatus status) {
+    return status.nodes().stream()
+        .mapToLong(
+            node ->
+                status.partitions().stream()
+                    .filter(group -> hasReplica(group, node.id()))
+                    .flatMap(group -> group.replicas().stream().map(ClusterStatus.Replica::node))
+                    .filter(peer -> peer != node.id())
+                    .distinct()
+                    .count())
+        .max()
+        .orElseThrow();
   }
 
   @Test

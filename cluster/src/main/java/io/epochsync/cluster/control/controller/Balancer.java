@@ -2,6 +2,7 @@ package io.epochsync.cluster.control.controller;
 
 import io.epochsync.cluster.api.ClusterStatus.NodeHealth;
 import io.epochsync.cluster.api.ClusterStatus.NodeMode;
+import io.epochsync.cluster.control.planning.CopysetPlanner;
 import io.epochsync.cluster.control.planning.LeaderPlanner;
 import io.epochsync.cluster.control.planning.LeaderTransfer;
 import io.epochsync.cluster.control.planning.LoadPlanner;
@@ -34,8 +35,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Runs the planners in order of priority, once per heartbeat interval, for one leader of the
- * controller: node records, then replica moves, then the leader counts of nodes and of shards, and
- * load only when nothing else is due. Runs on the event loop.
+ * controller: node records, then replica moves, then the leader counts of nodes, copysets, the
+ * leader counts of shards, and load only when nothing else is due. Runs on the event loop.
  */
 final class Balancer {
   private static final Logger LOGGER = LoggerFactory.getLogger(Balancer.class);
@@ -63,6 +64,9 @@ final class Balancer {
    * since.
    */
   private long convergedTopologyVersion = -1;
+
+  /** As {@link #convergedTopologyVersion}, for the swaps that restore copysets. */
+  private long consolidatedTopologyVersion = -1;
 
   private long round;
   private long lastCountTransferRound;
@@ -133,6 +137,7 @@ final class Balancer {
               .faults()
               .equals(previous.getNode(node.getId()).faults())) {
         convergedTopologyVersion = -1;
+        consolidatedTopologyVersion = -1;
       }
       boolean isFirstHeartbeat = oldHealth == NodeHealth.UNKNOWN && health == NodeHealth.UP;
       if (health != oldHealth && !isFirstHeartbeat && node.mode() != NodeMode.REMOVED) {
@@ -204,12 +209,25 @@ final class Balancer {
         || !state.getPlacements().stream().allMatch(observation::isHealthy)) {
       return new Rebalancing("leader counts", transfers, List.of());
     }
+    List<StateRecord> copysetSwaps = planCopysetSwaps();
+    if (!copysetSwaps.isEmpty()) {
+      return new Rebalancing("copysets", List.of(), copysetSwaps);
+    }
     transfers = ShardLeaderPlanner.planTransfers(state, observation, slowNodes);
     if (!transfers.isEmpty()) {
       return new Rebalancing("the leader counts of shards", transfers, List.of());
     }
     LoadPlanner.Plan swaps = LoadPlanner.planSwaps(state, observation, slowNodes);
     return new Rebalancing("load", swaps.transfers(), swaps.placements());
+  }
+
+  private List<StateRecord> planCopysetSwaps() {
+    if (consolidatedTopologyVersion == state.getTopologyVersion()) {
+      return List.of();
+    }
+    List<StateRecord> swaps = CopysetPlanner.planSwaps(state, observation);
+    consolidatedTopologyVersion = swaps.isEmpty() ? state.getTopologyVersion() : -1;
+    return swaps;
   }
 
   private static void logRecord(StateRecord record) {

@@ -57,7 +57,7 @@ public final class InitialPlacement {
     placements.add(Placement.createInitial(RaftHost.CONTROLLER_GROUP, planner.chooseNodes()));
     Map<Integer, Integer> leaderCounts = new HashMap<>();
     int stripeCount =
-        nodes.size() < replicationFactor * replicationFactor
+        nodes.size() <= CopysetPlanner.getMaxPeerCount(replicationFactor)
             ? SMALL_CLUSTER_STRIPE_COUNT
             : STRIPE_COUNT;
     int partition = 0;
@@ -93,7 +93,7 @@ public final class InitialPlacement {
         bestStripe = stripe;
       }
     }
-    bestStripe.forEach(copyset -> links.addGroup(copyset, 1));
+    bestStripe.forEach(links::addGroup);
     return bestStripe;
   }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochsync.cluster.control.state.Placement;
 import java.util.IntSummaryStatistics;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -53,5 +54,48 @@ final class CopysetTest {
         }
       }
     }
+  }
+
+  @ParameterizedTest(name = "{0} nodes in {1} zones, {2} partitions")
+  @CsvSource({"12, 3, 64", "24, 1, 128", "72, 3, 288", "30, 3, 512"})
+  void repairAndGrowthKeepThePeersFew(int nodeCount, int zoneCount, int partitionCount) {
+    PlannedCluster cluster = new PlannedCluster(nodeCount, zoneCount, partitionCount, 3);
+    for (int node = 0; node < 6; node++) {
+      cluster.removeNode(node);
+      assertConsolidated(cluster);
+      cluster.addNode(node % zoneCount);
+      assertConsolidated(cluster);
+    }
+    IntStream.range(0, nodeCount).forEach(_ -> cluster.addNode());
+    assertConsolidated(cluster);
+  }
+
+  @Test
+  void replacementMovesOnlyTheReplicasOfItsNode() {
+    PlannedCluster cluster = new PlannedCluster(72, 3, 288, 3);
+    cluster.removeNode(4);
+    cluster.addNode(1);
+
+    assertThat(cluster.finishMoves()).isEqualTo(12);
+    assertThat(cluster.countPeers().getMax()).isEqualTo(4);
+  }
+
+  @Test
+  void randomPlacementIsConsolidatedWithLessThanOneMoveForEachReplica() {
+    PlannedCluster cluster = new PlannedCluster(72, 3, 288, 3);
+    cluster.scatterPartitions();
+    assertThat(cluster.countPeers().getAverage()).isGreaterThan(18);
+
+    assertThat(cluster.finishMoves()).isLessThan(3 * 288);
+    assertConsolidated(cluster);
+  }
+
+  private static void assertConsolidated(PlannedCluster cluster) {
+    cluster.finishMoves();
+    IntSummaryStatistics peers = cluster.countPeers();
+    assertThat(peers.getAverage()).isLessThanOrEqualTo(8);
+    assertThat(peers.getMin()).isGreaterThanOrEqualTo(3);
+    assertThat(peers.getMax()).isLessThanOrEqualTo(10);
+    assertThat(cluster.getReplicaImbalance()).isLessThanOrEqualTo(1);
   }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochsync.cluster.api.ClusterStatus.NodeHealth;
 import io.epochsync.cluster.api.ClusterStatus.NodeMode;
+import io.epochsync.cluster.control.state.ClusterSettings;
 import io.epochsync.cluster.control.state.ClusterState;
 import io.epochsync.cluster.control.state.NodeDescriptor;
 import io.epochsync.cluster.control.state.NodeFaults;
@@ -16,11 +17,13 @@ import io.epochsync.cluster.runtime.ControlConfig;
 import io.epochsync.consensus.LevelRange;
 import io.epochsync.consensus.Member;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
@@ -36,6 +39,8 @@ final class PlannedCluster {
   /** Node N is in zone N modulo {@code zoneCount}. */
   PlannedCluster(int nodeCount, int zoneCount, int partitionCount, int replicationFactor) {
     this.zoneCount = zoneCount;
+    state.appendRecords(
+        List.of(new ClusterSettings(1, partitionCount, replicationFactor, List.of())));
     IntStream.range(0, nodeCount).forEach(_ -> addNode());
     state.appendRecords(
         List.copyOf(
@@ -44,6 +49,30 @@ final class PlannedCluster {
                 partitionCount,
                 replicationFactor,
                 new SplittableRandom(1))));
+  }
+
+  /**
+   * Places each partition at random, as release 0.4.0 did. The nodes must be in three equal zones.
+   */
+  void scatterPartitions() {
+    Random random = new Random(1);
+    int nodesPerZone = state.getNodes().size() / 3;
+    List<List<Integer>> zones = new ArrayList<>();
+    for (int zone = 0; zone < 3; zone++) {
+      List<Integer> nodes = new ArrayList<>();
+      for (int index = 0; index < state.getSettings().partitionCount(); index++) {
+        nodes.add(index % nodesPerZone * 3 + zone);
+      }
+      Collections.shuffle(nodes, random);
+      zones.add(nodes);
+    }
+    for (Placement placement : List.copyOf(state.getPartitionPlacements())) {
+      int group = placement.group();
+      state.appendRecords(
+          List.of(
+              Placement.createInitial(
+                  group, zones.stream().map(nodes -> nodes.get(group)).toList())));
+    }
   }
 
   void addNode() {
@@ -65,15 +94,19 @@ final class PlannedCluster {
     int moveCount = 0;
     for (int round = 0; ; round++) {
       assertThat(round).isLessThan(MAX_ROUND_COUNT);
-      ReplicaPlanner.Plan plan = ReplicaPlanner.planMoves(state, observe(), ControlConfig.DEFAULT);
-      if (plan.hasConverged()) {
+      Observation observation = observe();
+      ReplicaPlanner.Plan plan =
+          ReplicaPlanner.planMoves(state, observation, ControlConfig.DEFAULT);
+      List<StateRecord> records =
+          plan.hasConverged() ? CopysetPlanner.planSwaps(state, observation) : plan.placements();
+      if (plan.hasConverged() && records.isEmpty()) {
         return moveCount;
       }
-      for (StateRecord record : plan.placements()) {
+      for (StateRecord record : records) {
         Placement placement = (Placement) record;
         moveCount += placement.joining() != null && !placement.isController() ? 1 : 0;
       }
-      state.appendRecords(plan.placements());
+      state.appendRecords(records);
     }
   }
 
