@@ -22,6 +22,8 @@ Only the chosen designs were built. The alternatives were rejected by reasoning,
 | Load | The lowest rate of any 6 s in a 30 minute window; swaps only. | A window of 60 s, which [followed an import](scale-out.md#bugs-found). A moving average, which follows a storm and moves leaders as it ends. One-way moves, which the balancing of counts would undo. |
 | Team creation | One batch in flight per node. 12,000 concurrent calls for 6,000 teams on three nodes take at most three entries. | One entry and one fsync per team. |
 
+[Copysets](copysets.md) have since replaced the random choice among equal nodes.
+
 ## Cost of a planning round
 
 The controller's leader plans every 500 ms on its state thread, which also serves partitions. The table has the median
