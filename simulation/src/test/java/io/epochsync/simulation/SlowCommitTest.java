@@ -39,6 +39,8 @@ final class SlowCommitTest {
 
   @Test
   void writeThatALaterWriteOvertakesFollowsTheCursor() {
+    // The isolated node can also lead the controller, so the others must have cached the team.
+    scenario.scheduler.runFor(1_000);
     scenario.isolateNode(scenario.leader);
     CompletableFuture<MutationResult> slowWrite = appendSlowWrite();
     scenario.awaitResult(scenario.pushRecord(scenario.otherNode, "fast", "visit"));
