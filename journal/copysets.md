@@ -6,7 +6,7 @@ A node's replicas had random peers: all others among 12 nodes, and about 21 amon
 
 ## Scatter width
 
-Simulated with busy nodes, [one frame for each peer and sync](sync-cycle.md), 25,000 writes/s and 5% mirrored. Three nodes were killed in turn, and leaders were counted 0.6 s later and 15 s later.
+Simulated with busy nodes, [one frame for each peer and sync](sync-cycle.md) every 15 ms, 25,000 writes/s and 5% mirrored. Three nodes were killed in turn, and leaders were counted 0.6 s later and 15 s later.
 
 | Peers of a node | Frames for each write, 12 nodes; 72 | Most leaders on one of 12 nodes after a loss (mean 5.8) | On one of 72 (mean 4.1) |
 | --- | --- | --- | --- |
@@ -57,5 +57,7 @@ Simulated idle frames for each node and second, of which about 12 are link probe
 | 72 | 124 | 115 | 32 |
 
 A keepalive only extends a known leader's term of contact, as a heartbeat did. It confirms no read, so leases and the fence still rest on a round of heartbeats. Anything unexpected makes a replica ignore it, and heartbeats return within 0.6 s.
+
+`NodeGrowthTest` has 32 idle frames for each node and second with 30 and with 90 nodes. With 1,000 it filled a heap of 8 GiB while the cluster formed.
 
 A digest of the groups instead of their list was rejected: whenever a group wakes, both sides' digests differ for a moment, and all groups would have to wake.

@@ -29,10 +29,10 @@ So no kind of message is worth removing: all share frames already, commit indexe
 
 ## Decision
 
-A busy node syncs every 15 ms, and sends its frames when all shards have handled that sync. The leader's sync no longer overlaps the followers', which costs about 2 ms, but two waits are gone.
+A busy node still syncs every 10 ms, and sends its frames when all shards have handled that sync. The leader's sync no longer overlaps the followers', which costs about 2 ms, but two waits are gone.
 The cycle needs only a busy machine and three groups in one batch, so it also covers small nodes, and never a single writer. The loops batch from 1,500 tasks a second.
 
-Simulated, with 25,000 writes/s, 5% of them mirrored, random placement and up to 2.5 ms of delay:
+Simulated with an interval of 15 ms, 25,000 writes/s, 5% of them mirrored, random placement and up to 2.5 ms of delay:
 
 | Nodes | Frames for each write, before; after | Latency p50, ms | Latency p99, ms |
 | --- | --- | --- | --- |
@@ -41,7 +41,13 @@ Simulated, with 25,000 writes/s, 5% of them mirrored, random placement and up to
 
 The simulated loops do not pace their iterations, and their nodes always count as busy. The p99 is that of mirrored writes, whose calls wait 7.5 ms for a frame instead of 2.5. [Copysets](copysets.md) remove more frames.
 
-RESULTS
+## The interval
+
+The first version had 15 ms, and still batched only from 3,000 tasks a second. One run like the first table's, with four peers for each node, had 0.64 frames and 0.16 pure acknowledgements for each write, 162 µs in the state threads, and a p50 and p99 of 32 and 90 ms.
+
+One storm on three separate machines had 15 ms, the lower threshold, and changes to the scheduler and the stores. The kernel took 1.6 cores under the live load instead of 1.7, and the live writes' p50 rose from 77 to 100 ms.
+The cause was not isolated. Latency is the requirement that is not met, so the interval is 10 ms, which halves the frames and keeps the rate of syncs. That setting has not been timed on processes.
+
 ## What stands in the way
 
 The kernel and the tunnel took 0.7 to 0.8 cores on each server of a cluster of three, as on one of twelve. So tablets' packets cause most of that: a request, its response and about one pure acknowledgement.

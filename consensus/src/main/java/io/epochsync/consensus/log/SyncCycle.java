@@ -15,7 +15,7 @@ public final class SyncCycle {
   private static final long MIN_PACED_MILLIS = 3;
 
   private static final int PACED_GROUP_COUNT = 3;
-  private static final int BATCHING_PERIODS_PER_INTERVAL = 3;
+  private static final int BATCHING_PERIODS_PER_INTERVAL = 2;
 
   private final AtomicInteger notifiedShardCount = new AtomicInteger();
   private volatile long intervalMillis;

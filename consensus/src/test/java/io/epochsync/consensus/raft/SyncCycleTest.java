@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 final class SyncCycleTest {
   private static final int GROUP_COUNT = 6;
   private static final long BATCHING_MILLIS = 5;
-  private static final long INTERVAL_MILLIS = 15;
+  private static final long INTERVAL_MILLIS = 10;
   private static final long DURATION_MILLIS = 6_000;
 
   private final TestCluster cluster =
