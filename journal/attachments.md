@@ -23,3 +23,28 @@ None of the rejected options was built, so they have no figures.
 | Reference responses share one array, and wait behind pages | Ordinary responses | Each would count 8 MiB against the 3% of the heap for responses, and evict the results of pushes. |
 
 The limits of reference data are checked before the file is created, so simultaneous publications on different nodes can exceed them by one collection each.
+
+## Clients
+
+| Decision | Rejected | Reason |
+| --- | --- | --- |
+| Uploads and reference data run beside the sessions | As tasks of a sync | The start of a sync would abort a chunk, an outage of the store would fail it, and the next sync would wait minutes for its turn. |
+| An upload is a row of its own, and the write's states are unchanged | Further states of a write | The text of a held write is erased when its patient is lost, and its bytes must still reach the reviewer. The write's state only decides whether an upload is due. |
+| A listing follows every download | Only a late one | A chunk has no lease end, and the listing costs one round trip. |
+| Java keeps the bytes as segments under IDs without a copy | A new table | Erasure, encryption and every `Storage` already handle segments. It deletes one chunk in a transaction, because that needs as much free space as it deletes. |
+| TypeScript hashes with `crypto.subtle` | A library in JavaScript | It does not block the event loop, and adds no dependency. React Native must install it. |
+
+## Throughput
+
+`AttachmentBenchmark`, on 17 cores that other builds shared. Each row is one run, with the last three of its four rounds. The load decides more than the variant, so the rows do not compare variants.
+
+| Store | Load average | Uploads, MB/s | Downloads, MB/s | Node's CPU in the last round, ms per MB |
+| --- | --- | --- | --- | --- |
+| Directory, one HTTP client | 54 to 69 | 142 to 146 | 135 to 153 | 10.5, 6.9 |
+| Directory | 77 to 100 | 83 to 107 | 100 to 130 | 14.8, 10.6 |
+| Directory | 26 | 268 to 289 | 274 to 404 | 10.7, 7.9 |
+| MinIO, 5 idle connections | 21 to 33 | 72 to 154 | 82 to 247 | 16.8, 14.9 |
+| MinIO, 5 idle connections | 31 to 36 | 104 to 181 | 110 to 217 | 16.9, 20.1 |
+
+A profile with the directory had no dominant cost: the compiler took 24%, file system calls 19%, parsing the descriptor 6% and SHA-256 4%.
+With MinIO, 4,200 sockets were in `TIME_WAIT`, because the JDK keeps only 5 idle connections. A node now raises that to 256.

@@ -1,6 +1,6 @@
 import assert from 'node:assert/strict';
 import { randomBytes } from 'node:crypto';
-import { cpSync, renameSync, rmSync } from 'node:fs';
+import { renameSync } from 'node:fs';
 import { join } from 'node:path';
 import { after, before, it } from 'node:test';
 import { SyncClient } from '@epochsync/client';
@@ -310,19 +310,14 @@ it('syncs records while the file store is down', async (context) => {
 it('resumes an upload after a restore has lost its record', async (context) => {
   const { bytes, tablet, hooks, edit, openDevice, download } = await createScenario(context);
   const backup = createTemporaryDirectory();
-  const copyNodes = (source, target) =>
-    ['node-0', 'node-1', 'node-2'].forEach((node) => {
-      rmSync(join(target, node), { recursive: true, force: true });
-      cpSync(join(source, node), join(target, node), { recursive: true });
-    });
   await tablet.close();
-  await cluster.restart(() => copyNodes(cluster.directory, backup));
+  await cluster.copyNodes(cluster.directory, backup);
   const beforeRestore = await openDevice('tablet');
   await beforeRestore.write(edit);
   hooks.fetch = failUploadsAfter(1);
   await beforeRestore.sync();
   await beforeRestore.close();
-  await cluster.restart(() => copyNodes(backup, cluster.directory));
+  await cluster.copyNodes(backup, cluster.directory);
   await cluster.sendRequest('POST', '/v1/admin/cluster/restores', { name: 'drill' });
   await cluster.sendRequest('POST', '/v1/admin/cluster/open');
 

@@ -8,7 +8,7 @@ import { bundleModule, findProgram, launchBrowser } from './support/browser.js';
 import { CallServer } from './support/call-server.js';
 import { TestCluster } from './support/cluster.js';
 import { createTemporaryDirectory } from './support/files.js';
-import { definePlatformTests } from './support/platform-suite.js';
+import { createScenario, definePlatformTests } from './support/platform-suite.js';
 import { assertContent, getReleasedFile, RELEASES } from './support/released-content.js';
 
 /** Each function opens the page of a `CallServer`, and returns a function that ends the browser. */
@@ -98,6 +98,28 @@ for (const [name, server] of serversByBrowser) {
       () => cluster,
       (...parameters) => server.call(...parameters),
     );
+
+    it('transfers an attachment and reference data across restarts', async (context) => {
+      const call = (...parameters) => server.call(...parameters);
+      await cluster.sendRequest('PUT', '/v1/admin/reference/drugs', { version: 1, content: ['é'] });
+      const { id, restartClient } = await createScenario(context, cluster, call, {
+        referenceCollections: ['drugs'],
+      });
+      const text = 'é🙂'.repeat(100_000);
+      await call('callClient', 'sync');
+      await call('writeAttachment', id, 'photo', text);
+      await restartClient();
+
+      await call('callClient', 'sync');
+
+      assert.deepEqual(await call('callClient', 'listUploads'), []);
+      await restartClient();
+      assert.ok((await call('downloadAttachment', id, 'photo')) === text);
+      assert.deepEqual(await call('callClient', 'getReferenceData', 'drugs'), {
+        version: 1,
+        content: { text: '["é"]' },
+      });
+    });
 
     it('keeps a marker until the store is opened again', async () => {
       const values = [];

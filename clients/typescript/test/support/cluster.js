@@ -2,7 +2,7 @@ import assert from 'node:assert/strict';
 import { spawn } from 'node:child_process';
 import { createHmac, randomUUID } from 'node:crypto';
 import { once } from 'node:events';
-import { readFileSync, writeFileSync } from 'node:fs';
+import { cpSync, readFileSync, rmSync, writeFileSync } from 'node:fs';
 import { join } from 'node:path';
 import { createInterface } from 'node:readline';
 import { setTimeout as sleep } from 'node:timers/promises';
@@ -67,6 +67,25 @@ export class TestCluster {
     await this.stop();
     changeDisks();
     await this.#startNodes();
+  }
+
+  /** As `restart`, for the data of all nodes. Returns when no node lists another's former port to tablets. */
+  async copyNodes(sourceDirectory, targetDirectory) {
+    await this.restart(() => {
+      for (const node of this.urls.keys()) {
+        rmSync(join(targetDirectory, `node-${node}`), { recursive: true, force: true });
+        cpSync(join(sourceDirectory, `node-${node}`), join(targetDirectory, `node-${node}`), {
+          recursive: true,
+        });
+      }
+    });
+    for (const url of this.urls) {
+      await waitUntil(async () => {
+        const headers = { Authorization: `Bearer ${this.createAdminToken()}` };
+        const { nodeUrls } = await (await fetch(`${url}/v1/admin/session`, { headers })).json();
+        assert.deepEqual(new Set(nodeUrls), new Set(this.urls));
+      });
+    }
   }
 
   async #startNodes() {

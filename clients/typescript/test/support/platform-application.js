@@ -28,6 +28,13 @@ export function createApplication(openStore) {
       const view = await client.getPatient(patient);
       return view && formatRecords(view.records);
     },
+    writeAttachment: (patient, record, text) =>
+      client.write({
+        patient,
+        attachments: [{ record, mediaType: 'text/plain', bytes: new TextEncoder().encode(text) }],
+      }),
+    downloadAttachment: async (patient, record) =>
+      new TextDecoder().decode((await client.downloadAttachment(patient, record)).bytes),
     /** Starts a sync, and aborts it or closes the client at its first page. */
     interruptSync: (action) => {
       const controller = new AbortController();

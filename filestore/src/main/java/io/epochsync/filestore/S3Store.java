@@ -40,12 +40,15 @@ record S3Store(
   private static final Duration LEASE_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration RETRY_TIMEOUT = Duration.ofMinutes(10);
   private static final Duration SHARED_CALL_TIMEOUT = Duration.ofSeconds(30);
+  private static final String SHARED_CONNECTION_COUNT = "256";
 
   static FileStore open(String target, S3ClientBuilder builder) throws IOException {
     return new GuardedStore(createStore(target, builder, null), RETRY_TIMEOUT);
   }
 
   static FileStore openShared(String target, S3ClientBuilder builder) throws IOException {
+    // By default the JDK keeps 5 idle connections, so most concurrent calls would open a new one.
+    System.getProperties().putIfAbsent("http.maxConnections", SHARED_CONNECTION_COUNT);
     return createStore(target, builder, SHARED_CALL_TIMEOUT);
   }
 

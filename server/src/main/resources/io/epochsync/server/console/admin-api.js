@@ -98,8 +98,13 @@ export class AdminApi {
   }
 
   /** @param {string} path the part after `/v1/admin/` */
-  getText(path) {
+  getBytes(path) {
     return this.#sendToAnyNode(path, { method: 'GET' }, READ_TIMEOUT_MILLIS);
+  }
+
+  /** @param {string} path the part after `/v1/admin/` */
+  async getText(path) {
+    return decodeText(await this.getBytes(path));
   }
 
   /** @param {string} path the part after `/v1/admin/` */
@@ -136,7 +141,9 @@ export class AdminApi {
       };
       const options = { method, headers, body: JSON.stringify(body) };
       try {
-        return parseJson(await this.#sendToAnyNode(path, options, CHANGE_TIMEOUT_MILLIS));
+        return parseJson(
+          decodeText(await this.#sendToAnyNode(path, options, CHANGE_TIMEOUT_MILLIS)),
+        );
       } catch (error) {
         this.#closeController.signal.throwIfAborted();
         if (error instanceof ProblemError) {
@@ -154,7 +161,7 @@ export class AdminApi {
   }
 
   /**
-   * Returns the text of the first 200 response. Tries each node at most once, and throws a
+   * Returns the body of the first 200 response. Tries each node at most once, and throws a
    * `ProblemError` only for a refusal that another node would repeat.
    *
    * @param {string} path
@@ -197,7 +204,7 @@ export class AdminApi {
    */
   async #sendToNode(url, options, timeoutMillis) {
     const timeout = new SilenceTimeout(url, timeoutMillis);
-    let response, text;
+    let response, body;
     try {
       response = await fetch(url, {
         ...options,
@@ -205,18 +212,20 @@ export class AdminApi {
         cache: 'no-store',
         signal: AbortSignal.any([this.#closeController.signal, timeout.signal]),
       });
-      text = await timeout.readText(response);
+      body = await timeout.readBody(response);
     } finally {
       timeout.cancel();
     }
     this.#closeController.signal.throwIfAborted();
     if (response.ok) {
-      return text;
+      return body;
     }
     const isProblem = response.headers.get('Content-Type')?.includes('json');
     throw new ProblemError(
       response.status,
-      isProblem ? /** @type {Problem} */ (parseJson(text)) : { detail: response.statusText },
+      isProblem
+        ? /** @type {Problem} */ (parseJson(decodeText(body)))
+        : { detail: response.statusText },
     );
   }
 }
@@ -228,6 +237,11 @@ export class AdminApi {
  */
 export function joinPath(...segments) {
   return segments.map(encodeURIComponent).join('/');
+}
+
+/** @param {ArrayBuffer} body */
+function decodeText(body) {
+  return new TextDecoder().decode(body);
 }
 
 /** @type {(text: string) => unknown} */

@@ -97,7 +97,7 @@ function createStep(api, reviews, onDecision, notice = '') {
       reviews.map(
         (review) =>
           html`<h2>Patient ${review.patient}</h2>
-            ${renderReview(review)}`,
+            ${renderReview(review, api)}`,
       ),
     ],
     actions: [

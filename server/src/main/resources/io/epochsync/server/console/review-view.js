@@ -1,8 +1,16 @@
 import { html, nothing } from 'lit-html';
+import {
+  ATTACHMENT_FIELD,
+  findDescriptor,
+  renderAttachment,
+  renderDescriptor,
+} from './attachment-preview.js';
 import { formatCount, formatTime } from './format.js';
 import { renderAlert, renderBadge } from './view.js';
 
 /**
+ * @typedef {import('./admin-api.js').AdminApi} AdminApi
+ * @typedef {import('./attachment-preview.js').WriteSource} WriteSource
  * @typedef {import('./held-write.js').Conflict} Conflict
  * @typedef {import('./held-write.js').GroupWrite} GroupWrite
  * @typedef {import('./held-write.js').HeldReview} HeldReview
@@ -76,9 +84,10 @@ export function renderReasonBadge({ reason }) {
  * Renders a discarded write, or the records and the writes of a group.
  *
  * @param {HeldReview} review
+ * @param {AdminApi} api downloads the attachments
  */
-export function renderReview(review) {
-  const { status, admissionTeam, group, records } = review;
+export function renderReview(review, api) {
+  const { patient, status, admissionTeam, group, records } = review;
   if (status === 'discarded') {
     const [verb, reason] = review.isCopied
       ? ['Copied into the chart', 'confirmed_copy']
@@ -86,7 +95,7 @@ export function renderReview(review) {
     return html`<p>
         ${verb} by <strong>${review.discardedBy}</strong>, ${formatTime(review.discardedAt)}.
       </p>
-      <article class="held-write">${renderWrite({ ...review, reason })}</article>`;
+      <article class="held-write">${renderWrite({ ...review, reason }, api)}</article>`;
   }
   const groupTitle = `${formatCount(group.length, 'held write')}, decided together in this order`;
   return html`${admissionTeam && html`<p>A release also admits this new patient to team ${admissionTeam}.</p>`}
@@ -99,7 +108,7 @@ export function renderReview(review) {
       ${group.map(
         (write, index) =>
           html`<li class="held-write">
-            ${renderWrite(write, group.length === 1 ? '' : `${index + 1}. `)}
+            ${renderWrite({ ...write, patient }, api, group.length === 1 ? '' : `${index + 1}. `)}
             ${renderMissingDependencies(write)}
           </li>`,
       )}
@@ -144,8 +153,8 @@ function renderRecord({ record, current, result }, { group, version }) {
     const isChanged = JSON.stringify(currentValue) !== JSON.stringify(resultValue);
     return html`<tr>
       <th scope="row">${name}</th>
-      <td>${renderValue(currentValue, 'not set')}${renderConflicts(name)}</td>
-      <td class=${isChanged ? 'changed' : nothing}>${renderValue(resultValue, 'removed')}</td>
+      <td>${renderField(name, currentValue, 'not set')}${renderConflicts(name)}</td>
+      <td class=${isChanged ? 'changed' : nothing}>${renderField(name, resultValue, 'removed')}</td>
     </tr>`;
   };
   const effect = current ? (result ? '' : 'is deleted') : result ? 'is created' : 'stays absent';
@@ -194,15 +203,18 @@ function describeViolation(violation, patientVersion) {
   return version > 0 ? `${text} ${describeLastChange(violation, patientVersion)}` : text;
 }
 
-/** @param {Origin & {operations: Operation[]}} write */
-function renderWrite(write, numberText = '') {
-  const { key, user, device, reason, heldAt, operations } = write;
+/**
+ * @param {Origin & {patient: string, operations: Operation[]}} write
+ * @param {AdminApi} api
+ */
+function renderWrite(write, api, numberText = '') {
+  const { patient, key, user, device, reason, heldAt, operations } = write;
   return html`<p>
       ${numberText}Written by <strong>${user}</strong>${device ? ` on device ${device}` : ''}, and
       received ${formatTime(heldAt)}.
     </p>
     <p>${renderReasonBadge(write)} ${(REASONS[reason] ?? DECISIONS[reason])?.[1]}</p>
-    ${operations.map(renderOperation)}
+    ${operations.map((operation) => renderOperation(operation, { api, patient, key }))}
     <code class="key">${key}</code>`;
 }
 
@@ -212,13 +224,19 @@ function renderMissingDependencies({ missingDependencies: keys }) {
   return keys.length > 0 ? renderAlert('warning', text) : nothing;
 }
 
-/** @param {Operation} operation */
-function renderOperation({ op, record, set = {}, unset = [] }) {
+/**
+ * @param {Operation} operation
+ * @param {WriteSource} source
+ */
+function renderOperation({ op, record, set = {}, unset = [] }, source) {
+  const descriptor = findDescriptor(set[ATTACHMENT_FIELD]);
   /** @type {(name: string, value?: unknown) => unknown} */
   const renderRow = (name, value) =>
     html`<tr>
       <th scope="row">${name}</th>
-      <td>${renderValue(value, 'removed')}</td>
+      <td>
+        ${name === ATTACHMENT_FIELD && descriptor && value ? renderAttachment({ ...source, record, descriptor }) : renderValue(value, 'removed')}
+      </td>
     </tr>`;
   return html`<table>
     <caption>
@@ -230,6 +248,16 @@ function renderOperation({ op, record, set = {}, unset = [] }) {
       ${unset.map((name) => renderRow(name))}
     </tbody>
   </table>`;
+}
+
+/**
+ * @param {string} name
+ * @param {unknown} value
+ * @param {string} absenceText
+ */
+function renderField(name, value, absenceText) {
+  const descriptor = name === ATTACHMENT_FIELD && findDescriptor(value);
+  return descriptor ? renderDescriptor(descriptor) : renderValue(value, absenceText);
 }
 
 /**

@@ -74,7 +74,13 @@ export class Review {
    */
   #createStep(review, notice, actions) {
     const findReplacement = async () => this.#findChangeStep(review, await this.#readReview());
-    return { title: this.#title, notice, content: renderReview(review), actions, findReplacement };
+    return {
+      title: this.#title,
+      notice,
+      content: renderReview(review, this.#api),
+      actions,
+      findReplacement,
+    };
   }
 
   /**

@@ -29,7 +29,7 @@ export class SilenceTimeout {
   }
 
   /** @param {Response} response the response to this request */
-  readText({ body }) {
+  readBody({ body }) {
     /** @type {TransformStream<Uint8Array, Uint8Array>} */
     const observer = new TransformStream({
       transform: (chunk, controller) => {
@@ -37,7 +37,7 @@ export class SilenceTimeout {
         controller.enqueue(chunk);
       },
     });
-    return new Response(body?.pipeThrough(observer)).text();
+    return new Response(body?.pipeThrough(observer)).arrayBuffer();
   }
 
   cancel() {

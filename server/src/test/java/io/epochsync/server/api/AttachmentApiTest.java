@@ -229,6 +229,41 @@ class AttachmentApiTest {
     }
   }
 
+  /** The deletion is a day away, so only the uploads can remove their chunks. */
+  @ParameterizedTest
+  @ValueSource(strings = {"'scope':'patient'", "'scope':'records','records':['photo']"})
+  void uploadThatAPurgeOvertakesDeletesItsChunk(String scope) throws Exception {
+    node.close();
+    directory = Files.createDirectory(directory.resolve("second"));
+    node = new TestNode(directory);
+    AtomicBoolean wasOvertaken = new AtomicBoolean();
+    List<Path> earlierChunks = List.of();
+    while (!wasOvertaken.get()) {
+      earlierChunks = listStoredChunks();
+      patient = new TestPatient(node);
+      patient.importChart();
+      pushAttachment("k", "photo", photo);
+      CountDownLatch started = new CountDownLatch(16);
+      try (ExecutorService executor = Executors.newCachedThreadPool()) {
+        for (int count = 0; count < 16; count++) {
+          executor.submit(
+              () -> {
+                HttpResponse<byte[]> response;
+                do {
+                  response = uploadChunk("photo", 0, photo.getChunk(0), "k");
+                  started.countDown();
+                } while (response.statusCode() != 404);
+                return getText(response).contains("was purged") && !wasOvertaken.getAndSet(true);
+              });
+        }
+        started.await();
+        purge(scope);
+      }
+    }
+
+    assertThat(listStoredChunks()).containsExactlyInAnyOrderElementsOf(earlierChunks);
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"revoke", "suspension", "reassignment", "record purge", "patient purge"})
   void removalStopsADownloadThatWaitsForItsReader(String removal) throws Exception {

@@ -1,14 +1,21 @@
 package io.epochsync.server.api;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochsync.core.testing.Conditions;
 import io.epochsync.protocol.Limits;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.URI;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -128,6 +135,47 @@ class ReferenceApiTest {
     assertThat(publish(node, "further", 1, "1").body()).contains("413", "64 collections");
     assertThat(publish(node, "c9", 2, large).body()).contains("413", "all collections");
     assertThat(publish(node, "c0", 2, large).statusCode()).isEqualTo(200);
+  }
+
+  /** Ordinary responses of this size would evict the results of pushes. */
+  @Test
+  void stalledDownloadsTakeNoResponseMemoryFromAStorm() throws Exception {
+    byte[] noise = new byte[Limits.MAX_REQUEST_BYTES * 7 / 10];
+    new Random().nextBytes(noise);
+    publish(node, "drugs", 1, "'" + Base64.getEncoder().encodeToString(noise) + "'");
+    node.createTeam("north", "nurse", "p1", "note");
+    URI uri = node.buildRequest("GET /", "", null).build().uri();
+    List<Socket> sockets = new ArrayList<>();
+    try {
+      for (int index = 0; index < 100; index++) {
+        Socket socket = new Socket();
+        sockets.add(socket);
+        socket.setReceiveBufferSize(4096);
+        socket.connect(new InetSocketAddress(uri.getHost(), uri.getPort()));
+        String token = node.createDeviceToken("user-" + index, "tablet");
+        socket
+            .getOutputStream()
+            .write(
+                ("GET /v1/reference/drugs HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer "
+                        + token
+                        + "\r\n\r\n")
+                    .getBytes(UTF_8));
+        assertThat(new String(socket.getInputStream().readNBytes(12), UTF_8))
+            .isEqualTo("HTTP/1.1 200");
+      }
+
+      assertThat(
+              node.callSuccessfully(
+                      "POST /v1/teams/north/pull", "", node.createDeviceToken("nurse", "tablet"))
+                  .toString())
+          .contains("note");
+      assertThat(node.sendRequest("GET /metrics", "", null).body())
+          .containsPattern("\nepochsync_memory_used_bytes\\{\\w+=\"responses\"} [0-9]{1,5}\\.0\n");
+    } finally {
+      for (Socket socket : sockets) {
+        socket.close();
+      }
+    }
   }
 
   private static HttpResponse<String> publish(
