@@ -16,7 +16,7 @@ final class WarmFollowerTest {
     scenario.importPatient("p1", "north");
     scenario.scheduler.runFor(3_000);
     for (SimulatedNode node : scenario.cluster.getNodes()) {
-      node.getMachine().getLoop().setJobsSuspended(EventLoop.Priority.BULK_READ, true);
+      node.getMachine().getLoop().setJobsSuspended(EventLoop.Priority.BACKGROUND, true);
     }
     scenario.awaitResult(scenario.pushRecord(scenario.leader, "p1", "visit"));
     scenario.scheduler.runFor(1_000);

@@ -126,6 +126,7 @@ public record ContentSnapshot(
             hashes,
             lastEntry - stored.imageEntryCount);
     visitJournal(stored, entry -> index.applyEntry(entry, HashedEntry.of(entry, hashes)));
+    index.trimOldHistory();
     return index;
   }
 

@@ -263,7 +263,9 @@ public final class PatientContent {
   }
 
   private void captureChanges(Checkpoint checkpoint, PatientCopy copy) {
-    copy.updateView();
+    if (copy.hasView() && hasBufferedEntries()) {
+      checkpoint.addStateStep(copy::updateView);
+    }
     ContentSnapshot snapshot = copy.createSnapshot();
     flushingChain = hasBufferedEntries() ? snapshot.chains().getLast() : null;
     bufferedCount = 0;

@@ -44,6 +44,12 @@ public final class PatientCopy extends PagedValue<PatientCopy.Row> {
   final TeamSegment segment;
   PatientContent content;
   @Nullable WriteView view;
+
+  /**
+   * False only if the view has no pending entry and no image, so that an append need not read it.
+   */
+  boolean isViewInUse;
+
   private Role role;
   private Assignment assignment;
   private List<TeamRef> mirrors;
@@ -287,7 +293,7 @@ public final class PatientCopy extends PagedValue<PatientCopy.Row> {
 
   /** As {@link #prefetchMembers}, for what appending a decided write reads. */
   public long prefetchForAppend() {
-    return content.getId() + (view != null && view.hasPendingEntries() ? 1 : 0);
+    return content.getId() + (isViewInUse && view != null && view.hasPendingEntries() ? 1 : 0);
   }
 
   /** As {@link #prefetchMembers}, for the index entries of {@code write}. */
@@ -403,7 +409,7 @@ public final class PatientCopy extends PagedValue<PatientCopy.Row> {
     if (image != null) {
       image.applyEntry(change.decodeEntry());
     }
-    if (view != null) {
+    if (isViewInUse && view != null) {
       view.followChange(change);
     }
   }

@@ -6,6 +6,7 @@ import io.epochsync.core.model.Hashes;
 import io.epochsync.protocol.Limits;
 import io.epochsync.protocol.Operation;
 import io.epochsync.protocol.Operations;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -35,6 +36,9 @@ public final class PatientIndex {
   /** An index with fewer keys and stamps than this is not trimmed. */
   private static final int MIN_ENTRIES_TO_TRIM = 32;
 
+  /** An index with fewer keys keeps its history at any age. */
+  private static final int MIN_KEYS_TO_AGE = 32;
+
   /** An index with more entries than this empties its large tables. */
   private static final int MAX_ENTRIES = 16_384;
 
@@ -42,6 +46,9 @@ public final class PatientIndex {
   private static final int MAX_KEY_FINGERPRINTS = MAX_ENTRIES / 4;
 
   private static final long MAX_KEY_SECONDS = 0xFFFFFFFFL;
+
+  /** Few tablets are offline for longer, and the image decides their writes. */
+  private static final long USEFUL_HISTORY_MILLIS = Duration.ofDays(5).toMillis();
 
   private LongArray words;
   private int recordCapacity;
@@ -218,8 +225,24 @@ public final class PatientIndex {
   }
 
   /**
-   * Drops about the oldest quarter of the stamps and keys. The keys leave fingerprints, because the
-   * timestamp of a queued write can precede them all. Returns false if too few remain.
+   * Trims while a quarter of the keys precede the newest by {@link #USEFUL_HISTORY_MILLIS}. The
+   * size of an index then follows the patient's recent writes, so that those of all replicas fit in
+   * memory.
+   */
+  void trimOldHistory() {
+    long limitSeconds =
+        (keyHorizonMillis + IdempotencyKeys.RETENTION_MILLIS - USEFUL_HISTORY_MILLIS) / 1000;
+    for (boolean hasTrimmed = keyHorizonMillis > 0; hasTrimmed; ) {
+      hasTrimmed =
+          keyCount >= MIN_KEYS_TO_AGE
+              && getKeys().estimateLowerQuartile(this::readKeySeconds) < limitSeconds
+              && trimHistory();
+    }
+  }
+
+  /**
+   * * Drops about the oldest quarter of the stamps and keys. The keys leave fingerprints, because
+   * the timestamp of a queued write can precede them all. Returns false if too few remain.
    */
   boolean trimHistory() {
     int previousCount = keyCount + stampCount;
@@ -227,7 +250,7 @@ public final class PatientIndex {
       return false;
     }
     IntToLongFunction getVersion = index -> words.get(index + 2) >>> 32;
-    IntToLongFunction getSeconds = index -> words.get(index) & MAX_KEY_SECONDS;
+    IntToLongFunction getSeconds = this::readKeySeconds;
     trimmedVersion = Math.max(trimmedVersion, getStamps().estimateLowerQuartile(getVersion));
     // A key without a timestamp can be repeated at any time.
     long keySeconds = getKeys().estimateLowerQuartile(getSeconds);
@@ -252,6 +275,10 @@ public final class PatientIndex {
   /** Returns 31 bits of the hash, a set bit and the timestamp in seconds. */
   private static long encodeKey(long keyHash, long keyMillis) {
     return (keyHash & ~MAX_KEY_SECONDS) | (1L << 32) | Math.min(keyMillis / 1000, MAX_KEY_SECONDS);
+  }
+
+  private long readKeySeconds(int index) {
+    return words.get(index) & MAX_KEY_SECONDS;
   }
 
   private void addKey(long keyHash, long keyMillis) {
@@ -330,7 +357,7 @@ public final class PatientIndex {
     }
     if (keyCount > MAX_ENTRIES / 4) {
       for (int index = recordCapacity; index < recordCapacity + keyCapacity; index++) {
-        long seconds = words.get(index) & MAX_KEY_SECONDS;
+        long seconds = readKeySeconds(index);
         lacksUntimedKeys |= seconds == MAX_KEY_SECONDS;
         trimmedKeySeconds = Math.max(trimmedKeySeconds, seconds % MAX_KEY_SECONDS);
       }

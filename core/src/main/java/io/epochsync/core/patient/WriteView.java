@@ -80,6 +80,7 @@ public final class WriteView extends Cache.Item {
   }
 
   public PatientImage getImage() {
+    copy.isViewInUse = true;
     if (image == null) {
       image = new CachedImage(copy, storage, this::listPendingEntries);
     }
@@ -133,6 +134,7 @@ public final class WriteView extends Cache.Item {
     if (pendingCount++ == 0) {
       firstPendingSlot = lastPendingSlot;
     }
+    copy.isViewInUse = true;
     pendingVersion = entry.version();
     countHeldWrite(entry, 1);
     if (entry.held() != null) {
@@ -180,6 +182,8 @@ public final class WriteView extends Cache.Item {
       finishPendingEntry(change.decodeKey());
     } else if (isLoaded(image) || isLoaded(ledgerImage)) {
       updateImages(change.decodeEntry());
+    } else if (image == null && ledgerImage == null) {
+      copy.isViewInUse = false;
     }
   }
 
@@ -245,6 +249,7 @@ public final class WriteView extends Cache.Item {
     if (isLoaded(image)) {
       return getImage();
     }
+    copy.isViewInUse = true;
     if (ledgerImage == null) {
       ledgerImage =
           new CachedImage(copy, storage, PatientImage.Scope.LEDGER, this::listPendingEntries);
@@ -291,6 +296,9 @@ public final class WriteView extends Cache.Item {
   }
 
   private void chargeIndex() {
+    if (index.isOnHeap()) {
+      index.trimOldHistory();
+    }
     chargeBytes(Math.max(MIN_CHARGE_BYTES, index.getMemoryBytes()));
     if (storage.store.isAttached()) {
       index.moveInto(storage.store.caches.memory());

@@ -1,8 +1,10 @@
 package io.epochsync.core.store;
 
 import io.epochsync.core.model.RecordCodec;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
@@ -21,6 +23,7 @@ public final class Checkpoint {
   private final List<Consumer<Store>> lateSteps = new ArrayList<>();
   private final List<BiConsumer<Store, RowBatch>> steps = new ArrayList<>();
   private final List<Runnable> completions = new ArrayList<>();
+  private final Queue<Runnable> stateSteps = new ArrayDeque<>();
   private long rewrittenBytes;
 
   /** Adds a step, which may read the store and must use no mutable state of the partition. */
@@ -57,6 +60,19 @@ public final class Checkpoint {
     addStep((store, batch) -> batch.delete(key));
   }
 
+  /** Adds a step for the state thread, which can run at any time before the completions. */
+  public void addStateStep(Runnable step) {
+    stateSteps.add(step);
+  }
+
+  /** Runs up to {@code maxCount} state steps, and returns whether any remain. */
+  public boolean runStateSteps(int maxCount) {
+    for (int count = 0; count < maxCount && !stateSteps.isEmpty(); count++) {
+      stateSteps.remove().run();
+    }
+    return !stateSteps.isEmpty();
+  }
+
   /** Adds an action for {@link #finish}. */
   public void addCompletion(Runnable completion) {
     completions.add(completion);
@@ -70,6 +86,7 @@ public final class Checkpoint {
 
   /** Releases the memory that held the written changes. */
   public void finish() {
+    runStateSteps(Integer.MAX_VALUE);
     completions.forEach(Runnable::run);
   }
 

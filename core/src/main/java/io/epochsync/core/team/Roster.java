@@ -31,7 +31,8 @@ final class Roster {
   /** A {@link RowValue} would take four objects for each patient instead of one. */
   static final class AdmissionValue extends PagedValue<AdmissionRow> {
     private final long epoch;
-    private final String patient;
+    private String patient;
+    private boolean sharesPatient;
 
     AdmissionValue(AdmissionRow row) {
       epoch = row.epoch;
@@ -93,9 +94,7 @@ final class Roster {
   }
 
   Stream<PatientCopy> streamAdmittedAfter(long epoch) {
-    return admissions
-        .streamValuesAfter(PagedMap.formatKey(epoch))
-        .map(value -> Objects.requireNonNull(findCopy(value.patient)));
+    return admissions.streamValuesAfter(PagedMap.formatKey(epoch)).map(this::getAdmittedCopy);
   }
 
   Stream<PatientCopy> streamLoadedAdmissions() {
@@ -120,6 +119,16 @@ final class Roster {
     copies.remove(copy.getPatient());
     loadedCopies.remove(copy.getPatient());
     admissions.remove(PagedMap.formatKey(copy.getAdmission().epoch()));
+  }
+
+  private PatientCopy getAdmittedCopy(AdmissionValue admission) {
+    PatientCopy copy = Objects.requireNonNull(findCopy(admission.patient));
+    // A loaded admission has its own string, which is two more objects for the collector.
+    if (!admission.sharesPatient) {
+      admission.patient = copy.getPatient();
+      admission.sharesPatient = true;
+    }
+    return copy;
   }
 
   private @Nullable PatientCopy completeLookup(String patient, @Nullable PatientCopy loaded) {

@@ -207,6 +207,29 @@ final class DecisionTest {
     assertThat(commitWrite(decideWrite(DOCTOR, "b", 0))).isEqualTo(createRefused(Reason.CONFLICT));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void indexKeepsOnlyTheStampsOfTheLastDays(boolean isLoadedAgain) {
+    int writesPerDay = 30;
+    for (int index = 0; index < 13 * writesPerDay; index++) {
+      cluster.advanceTime(86_400_000 / writesPerDay);
+      Operations operations = Operations.of(Operation.create("chart", Field.of("f" + index, "1")));
+      cluster.writeMutation(NORTH, NURSE, Mutation.of(createKey(0), "p1", operations));
+    }
+    PatientCopy copy = cluster.getTeam(NORTH).findCopy("p1");
+    if (isLoadedAgain) {
+      copy.discardView();
+    }
+
+    assertThat(copy.getView().getIndex().hasStampsAfter(4L * writesPerDay)).isFalse();
+    assertThat(copy.getView().getIndex().hasStampsAfter(10L * writesPerDay)).isTrue();
+    Operations operations = Operations.of(Operation.update("chart", Field.of("f1", "2")));
+    assertThat(
+            cluster.writeMutation(
+                NORTH, DOCTOR, new Mutation(createKey(1), "p1", operations, 1, null, true, false)))
+        .isEqualTo(MutationResult.refused(Reason.CONFLICT));
+  }
+
   /** The largest count exceeds the capacity for fingerprints. */
   @ParameterizedTest
   @ValueSource(ints = {50, 500, 6_000})

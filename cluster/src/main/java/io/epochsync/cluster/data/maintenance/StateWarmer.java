@@ -58,6 +58,8 @@ public final class StateWarmer {
   /** The last admission that was visited. A replica's teams start again when its role changes. */
   private Map<Target, Long> visitedEpochs = new HashMap<>();
 
+  private long passStartMillis;
+
   /** In descending order of the claim to memory for views. */
   private enum Role {
     LEADER,
@@ -106,7 +108,7 @@ public final class StateWarmer {
     Futures.onComplete(
         loop,
         replica.loader.runOperation(
-            EventLoop.Priority.BULK_READ,
+            EventLoop.Priority.BACKGROUND,
             prefetch -> requestDirectoryPages(state, prefetch),
             CompletableFuture::completedFuture),
         hasNextStep -> {
@@ -141,6 +143,7 @@ public final class StateWarmer {
   }
 
   private void startPass() {
+    passStartMillis = loop.getMonotonicMillis();
     Map<Target, Long> previous = visitedEpochs;
     visitedEpochs = new HashMap<>();
     List<Target> due = new ArrayList<>();
@@ -169,13 +172,16 @@ public final class StateWarmer {
     Target target = remainingTeams.poll();
     if (target == null || !canLoadPages()) {
       schedule();
+    } else if (loop.getMonotonicMillis() - passStartMillis > PASS_INTERVAL_MILLIS) {
+      // A replica that has begun to lead must not wait for the rest of the followers.
+      loop.executeBulk(this::startPass);
     } else if (!target.replica.isServing(target.state) || getRole(target.replica) != target.role) {
       loop.executeBulk(this::runStep);
     } else {
       Futures.onComplete(
           loop,
           target.replica.loader.runOperation(
-              EventLoop.Priority.BULK_READ,
+              EventLoop.Priority.BACKGROUND,
               prefetch -> visitCopies(target, prefetch),
               CompletableFuture::completedFuture),
           epoch -> {

@@ -44,6 +44,9 @@ public final class PartitionStateMachine implements ReplicatedStateMachine {
   /** The bytes of a payload or of buffered changes whose replay has the cost 1. */
   private static final int BYTES_PER_COST = 4;
 
+  /** A step updates the index of one patient, so a task takes about half a millisecond. */
+  private static final int STATE_STEPS_PER_TASK = 64;
+
   private final EventLoop loop;
   private final ClusterView view;
   private final DataPlaneConfig config;
@@ -242,8 +245,7 @@ public final class PartitionStateMachine implements ReplicatedStateMachine {
     try {
       LogEntry entry = decodeEntry(payload);
       if (entry != null) {
-        if (releasePermit == null
-            && entry.commands().stream().anyMatch(StoredReleases::readsHeldWrites)) {
+        if (releasePermit == null && readsHeldWrites(entry)) {
           releasePermit = bulkLoad.bulkWrites().releases.acquireEntryPermit(releaseApplied);
         }
         if (releasePermit != null && !releasePermit.isDone()) {
@@ -359,6 +361,15 @@ public final class PartitionStateMachine implements ReplicatedStateMachine {
     }
   }
 
+  private static boolean readsHeldWrites(LogEntry entry) {
+    for (Command command : entry.commands()) {
+      if (StoredReleases.readsHeldWrites(command)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   private long getUncheckpointedCost() {
     return Math.max(appliedCost - checkpointCost, getState().getBufferedBytes() / BYTES_PER_COST);
   }
@@ -396,8 +407,11 @@ public final class PartitionStateMachine implements ReplicatedStateMachine {
     Checkpoint checkpoint = getState().captureCheckpoint();
     checkpointingPageBytes = Math.max(0, pageBytes - getState().store.getChangedPageBytes());
     checkpointingBytes = Math.max(0, releasableBytes - getReleasableBytes());
+    CompletableFuture<Void> stateSteps = new CompletableFuture<>();
+    runStateSteps(checkpoint, stateSteps);
     return store
         .runTask(checkpoint::write)
+        .thenCompose(_ -> stateSteps)
         .thenApply(
             _ -> {
               checkpoint.finish();
@@ -407,6 +421,14 @@ public final class PartitionStateMachine implements ReplicatedStateMachine {
               checkpointCost = cost;
               return index;
             });
+  }
+
+  private void runStateSteps(Checkpoint checkpoint, CompletableFuture<Void> end) {
+    if (checkpoint.runStateSteps(STATE_STEPS_PER_TASK)) {
+      loop.execute(() -> runStateSteps(checkpoint, end));
+    } else {
+      end.complete(null);
+    }
   }
 
   private CompletableFuture<Void> installSnapshot(Store.Import rows) {
