@@ -3,7 +3,7 @@
 ## Problem
 
 At full size, the collector took 53 of the storm's 598 CPU-seconds, half of it marking. [heap.md](heap.md) has the earlier work on pauses.
-**Nothing has been changed yet.** The runs below have scale 0.03, 36 hours of backlog, heaps of 950 MiB and one core for each server, and ran once each.
+Only [the directory's entries](#flat-directory-entries) have been changed. The runs below have scale 0.03, 36 hours of backlog, heaps of 950 MiB and one core for each server, and ran once each.
 
 ## What starts a cycle
 
@@ -45,6 +45,21 @@ A run with the full load for each server decided against it. Three servers with 
 | 68% | 18 | 6,135 | One of 1.2 s, in the import | No |
 
 About 2 GB are live, and a storm promotes 0.8 GB. A threshold that avoids the storm's cycle is too high for the import, so the storm must promote less instead.
+
+## Flat directory entries
+
+A directory entry is now one array, with its key and its stored row, from the end of the task that used it. A lookup decodes only that entry, and an entry above 2 KiB stays decoded.
+Copies share their assignment, and have no separate admission. These are class histograms of one node at scale 0.03, a minute after a restart, with 94,250 copies:
+
+| | Before | After |
+| --- | --- | --- |
+| Objects | 2,764,000 | 1,893,000 |
+| Bytes, MB | 209 | 198 |
+| Indexes among them, with four objects each | 59,439 | 89,735 |
+| Charged to `rosters`, MB | 65 | 52 |
+
+A loaded admission has since begun to share its patient's ID, which should remove 188,000 more. The time of a cycle was not measured, and a storm still promotes enough to start one.
+Admissions stay decoded, because every pull reads the newest of them.
 
 ## Allocation
 
