@@ -119,7 +119,8 @@ public enum Table {
   /** Returns a writer that holds the prefix of this table's keys. */
   public ByteWriter startKey() {
     ByteWriter key = new ByteWriter(32);
-    return (this == SEGMENT ? key.writeByte(Store.SHORT_LIVED_PREFIX) : key).writeEnum(this);
+    boolean isShortLived = this == SEGMENT || this == STATE_BUNDLE;
+    return (isShortLived ? key.writeByte(Store.SHORT_LIVED_PREFIX) : key).writeEnum(this);
   }
 
   public byte[] getPrefix() {
