@@ -1,5 +1,7 @@
 # Stored states
 
+[Bundles](state-bundles.md) have since replaced the fold passes. Gained patients still leave as stored images.
+
 ## Problem
 
 At full size, building states took 37 CPU-seconds before the storm's p99 and 119 after it. 271 resyncs set the slowest tablet, and could not move.

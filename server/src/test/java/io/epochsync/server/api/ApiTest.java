@@ -144,6 +144,25 @@ class ApiTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"'', STATE", "';bundles=0', STATE", "';bundles=1', BUNDLE", "'; bundles=1', BUNDLE"})
+  void onlyAClientThatAsksForBundlesGetsThem(String parameter, Frame.Type expectedType)
+      throws Exception {
+    node.createTeam("bundles", "nurse", "bundled", "first");
+    String token = node.createDeviceToken("nurse", "tablet");
+
+    try (InputStream stream =
+        node.openStream("bundles", "{}", token, Frame.MEDIA_TYPE + parameter)) {
+      ByteBuffer bytes = ByteBuffer.wrap(stream.readAllBytes());
+      FrameReader reader = new FrameReader();
+      assertThat(
+              Stream.generate(() -> reader.readFrame(bytes))
+                  .takeWhile(Objects::nonNull)
+                  .map(Frame::type))
+          .containsExactly(Frame.Type.NOTICES, expectedType, Frame.Type.PAGE_END);
+    }
+  }
+
   @Test
   void outdatedClientPushesAndGetsRemovalsButNoRecords() throws Exception {
     node.createTeam("outdated", "nurse", "leaving", "first");

@@ -1,0 +1,71 @@
+# Bundles of states
+
+## Problem
+
+[Stored states](stored-states.md) needed fold passes, and those needed idle time. Directly after loading at full size, 270 resyncs ran for 27 s after the p99, at about 465 µs for each
+state, of which 45% was the store's scan. The unfinished passes took 10 cores in the wave, ran into the storm while its tablets were in their handshakes, and left the store at 1.55 times its size.
+
+A seventh of those resyncs belong to new members, and all in `full-resync.yaml`. No image from before a grant may serve them, however often images are folded.
+
+## The codec
+
+One thread, the best of four passes over 7,457 patients of the reference workload. "Real" has 64 states of the same shape with distinct MTSamples transcriptions.
+
+| States in one frame | 1, zstd | 1, words | 8 | 32 | 64 | 128 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Bytes for each state | 6,523 | 5,319 | 3,855 | 3,273 | 3,098 | 2,990 |
+| The same with real text | 6,397 | 6,163 | 4,841 | 4,226 | 3,990 | |
+| Encoding, µs | 81 | 155 | 109 | 115 | 100 | 99 |
+
+Reading an image takes 22 µs, and applying the journal to it 174. Leaving one state out of a bundle of 32 takes 56 µs for each state. Java decodes a bundled state in 51 µs, and a single one in 34.
+A bundle is a [word block](word-blocks.md), so each client needed only a mapping from changes to states.
+
+## Design
+
+[The docs](../docs/resources.md#stored-states) have the rules.
+
+| Decision | Reason |
+| --- | --- |
+| A group ends at a patient whose ID has a certain hash. | Readers, passes and replicas agree without an index, and an access change alters at most two groups. |
+| A row is never updated, and each use validates each state. | A wave costs no write. Rewriting a row for each removal would take 96 CPU-seconds of the wave (derived), and deleting it would lose half of the rows within two days. |
+| A sweep deletes a team's rows, and cancels its pass. | No scrub has to find the former patients in them. |
+| Rows are written by a checkpoint. | They never include an entry that the other rows lack. |
+| Leaders run a pass under load, after a number of changes or a grant. | The cost is proportional to the writes: about three passes during the reference backlog (derived), or a seventh more CPU time. |
+| Followers wait for a quiet minute. | Three copies under load would triple that. A new leader without rows builds its states, and then runs passes. |
+| A resync of stored bundles does not move. | It costs a follower without them nine times as much (derived). |
+| Gained patients are bundled by 16 aligned epochs, and only in the cache. | No later arrival alters such a bundle. Exact bundles for each reader would cost nine times what they save (derived). |
+
+| Not built | Reason |
+| --- | --- |
+| Imported images, and a replay of the whole feed | It needs no pass, and has fewer bytes than single states. But `truncate` must drop its changes, so it works only until the first truncation. That much is kept. |
+| The image and its journal rows on the wire | It keeps the scan, has three times the bytes of a bundle, and cannot serve a new member. |
+| Fold passes under load | 341 µs and 12 KB for each patient, against 275 µs and 3.3 KB. |
+| A flat merge of the journal | About a fifth of a build (estimate), for a second implementation of the records' rules |
+| A layout from which a removal only drops ranges | A table or code that outlives a removal is derived from the removed values (I2). Groups by patient lose a quarter of the compression, and a wave touches all of them. |
+| Sending filtered spans to followers | Replicas have different spans. Filtering has about 5% of the storm's CPU time, and the leaders' share of it is done in the wave. |
+
+## Results
+
+Three servers with 4 cores on separate machines, `shift-change.yaml` at scale 0.25, directly after loading, one run each with zero violations. The second build also has a new scheduler and
+write path, and had faster processors, so only the bytes and the proportions are comparable.
+
+| | Fold passes | Bundles |
+| --- | --- | --- |
+| Catch-up p99; slowest, s | 20.5; 35.7 | 11.5; 14.9 |
+| Bytes for each delivered change, with states and uploads | 26.0 at full size | 23.7 |
+
+`full-resync.yaml` at scale 0.004 with 12 hours of backlog, on three servers with one core of an overloaded machine, without the warm-up. Each column is one run with zero violations.
+
+| | Fold passes | Bundles |
+| --- | --- | --- |
+| Catch-up p50; p99, s | 7.1; 8.2 | 3.4; 6.4 |
+| Server CPU, s | 23.4 | 13.1 |
+| Bytes, MB | 2,054 | 1,110 |
+
+## Failures
+
+- **Pages shrink under memory pressure, and the first version cut its groups by the page's size.** No two readers then shared a build. With the whole backlog, that storm of resyncs
+  took 64 s, and its workers 3 ms for each patient. Only `maxBytes` cuts a group now.
+- **A cached bundle has the offset of its first reader,** so each member with a later grant built it again. New members now share one offset.
+- **A key that is computed at the end of a job** would have cached a bundle from before a record purge for the readers after it. It is fixed when the build is planned.
+- **Passes lag behind a bulk load.** In the run above, their rest took a fifth of the workers' time in the wave. None ran in the storm.
