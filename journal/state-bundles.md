@@ -62,6 +62,16 @@ write path, and had faster processors, so only the bytes and the proportions are
 | Server CPU, s | 23.4 | 13.1 |
 | Bytes, MB | 2,054 | 1,110 |
 
+The store of a single node at scale 0.008, which leads every partition and so has all bundles, one run each. Each had just merged most of its files.
+
+| MB | 0.4.0 | Bundles among the other rows | Bundles in the key range of segments |
+| --- | --- | --- | --- |
+| Largest sample of the load | 782 | 773 | 790 |
+| At the storm, after 100 s of live load | 354 | 585 | 601 |
+
+**That is 1.7 times 0.4.0's, where the bundles explain 1.23 (derived).** The rest is probably deleted rows, which the compaction planner does not count; it was not isolated. The separate key range bounds
+those of bundles, but shows no gain at this size. With three replicas, only a third of them have bundles directly after loading. That was not measured.
+
 ## Failures
 
 - **Pages shrink under memory pressure, and the first version cut its groups by the page's size.** No two readers then shared a build. With the whole backlog, that storm of resyncs
