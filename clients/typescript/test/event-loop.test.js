@@ -2,6 +2,10 @@
 import assert from 'node:assert/strict';
 import { it } from 'node:test';
 import { openSqliteStore } from '@epochsync/client/sqlite';
+import { yieldToEventLoop } from '../dist/event-loop.js';
+import { readPages } from '../dist/protocol/page-reader.js';
+import { initializeZstd } from '../dist/protocol/zstd.js';
+import { batchPages } from '../dist/sync/page-batches.js';
 import { createPageResponse, encodePage } from './support/responses.js';
 import { openClient } from './support/scripted-client.js';
 import { createPath, hasText } from './support/sqlite-suite.js';
@@ -34,6 +38,32 @@ it('writes a large page in several tasks', async (context) => {
   await client.sync();
   assert.equal((await client.listPatients()).length, PATIENT_COUNT);
   assert.ok(maxRowCount < PATIENT_COUNT / 4, `${maxRowCount} rows in one task`);
+});
+
+it('decodes large frames in several tasks, and still batches their pages', async () => {
+  const chart = { note: `"${'x'.repeat(100_000)}"` };
+  const states = Object.fromEntries(
+    Array.from({ length: 8 }, (_, index) => [`p${index}`, { chart }]),
+  );
+  const page = encodePage({ cursor: 'c', hasMore: true, states });
+  // Other work delays each task for longer than a batch waits for the network.
+  let [taskCount, isRunning] = [0, true];
+  const blockTasks = async () => {
+    for (; isRunning; taskCount++) {
+      await yieldToEventLoop();
+      Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 10);
+    }
+  };
+  await initializeZstd();
+  const blocking = blockTasks();
+  const batchLengths = [];
+  for await (const batch of batchPages(readPages([page, page, page]), Infinity)) {
+    batchLengths.push(batch.length);
+  }
+  isRunning = false;
+  await blocking;
+  assert.deepEqual(batchLengths, [3]);
+  assert.ok(taskCount >= 24, `${taskCount} tasks for 24 frames`);
 });
 
 it('serves reads during an erasure, and confirms the removal in the same sync', async (context) => {

@@ -2,6 +2,8 @@
 import assert from 'node:assert/strict';
 import { it } from 'node:test';
 import { openSqliteStore } from '@epochsync/client/sqlite';
+import { encodeKey } from '../dist/query/index-values.js';
+import { validateQuery } from '../dist/query/query.js';
 import { SortedList } from '../dist/query/sorted-list.js';
 import { createEdit, waitUntil } from './support/cluster.js';
 import { createPageResponse, createUnsignedToken, encodePage } from './support/responses.js';
@@ -318,26 +320,73 @@ it('refuses invalid queries and indexes', async (context) => {
 
 it('keeps a SortedList equal to a sorted array', () => {
   const random = new Random(1);
-  const list = new SortedList((left, right) => left - right);
-  const numbers = Array.from({ length: 5000 }, (_, index) => index);
+  const list = new SortedList();
+  // Two elements have each key.
+  const elements = Array.from({ length: 5000 }, (_, index) => ({
+    key: String(10_000 + (index >> 1)),
+  }));
   const present = new Set();
   for (let step = 1; step <= 40_000; step++) {
-    const number = random.pickElement(numbers);
-    const isDeleted = present.delete(number) || !present.add(number);
-    list[isDeleted ? 'delete' : 'insert'](number);
+    const element = random.pickElement(elements);
+    const isDeleted = present.delete(element) || !present.add(element);
+    list[isDeleted ? 'delete' : 'insert'](element);
     if (step % 4000 === 0) {
-      const isKept = (other) => Math.abs(other - number) > 700;
-      list.retain(isKept);
+      const isKept = ({ key }) => Math.abs(key - element.key) > 350;
+      Array.from(list.retain(isKept));
       present.forEach((other) => isKept(other) || present.delete(other));
+      const { key: startKey } = random.pickElement(elements);
       const visited = [];
-      list.visitFrom(
-        (other) => other < number / 2,
-        (other) => visited.push(other),
-      );
+      list.visitFrom(startKey, ({ key }) => visited.push(key));
       assert.deepEqual(
         visited,
-        numbers.filter((other) => other >= number / 2 && present.has(other)),
+        [...present]
+          .map(({ key }) => key)
+          .filter((key) => key >= startKey)
+          .sort(),
       );
     }
   }
+});
+
+it('orders keys as their values', () => {
+  const numbers = [-Infinity, -1e300, -2.5, -2, -5e-324, 0, 5e-324, 1, 256, 2 ** 53, Infinity];
+  const strings = [
+    '',
+    '\0',
+    '\0\0',
+    '\x01',
+    '\x02',
+    'a',
+    'a\0',
+    'a0',
+    '\ud7ff',
+    '\ue000',
+    '\uffff',
+    '😀',
+  ];
+  const values = [null, false, true, ...numbers, ...strings];
+  const keys = values.flatMap((first) => values.map((second) => encodeKey([first, second])));
+  assert.deepEqual([...new Set(keys)].sort(), keys);
+});
+
+it('returns no dropped row during a sweep, and then keeps none', async (context) => {
+  const states = createVisits(2000);
+  const { client, pullPage } = await openSyncedClient(context, states);
+  await client.query(VISITS);
+  // Each reading of the clock ends the time slice.
+  let nowMillis = performance.now();
+  const { mock } = context.mock.method(performance, 'now', () => (nowMillis += 20));
+  const { index } = client.queries;
+  const query = validateQuery(VISITS, INDEXES);
+  let rowsDuringSweep;
+  client.addListener(
+    'change',
+    () => (rowsDuringSweep ??= index.unsweptCount && index.selectRows(query)),
+  );
+
+  await pullPage({ removedPatients: Object.keys(states).slice(1) });
+
+  mock.restore();
+  assert.deepEqual(listPatients(rowsDuringSweep), ['q0']);
+  await waitUntil(() => assert.equal(index.indexes.get('visits').entries.chunks.flat().length, 1));
 });

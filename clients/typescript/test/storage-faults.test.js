@@ -376,6 +376,38 @@ describe('IndexedDB in Chromium', () => {
     assert.equal(writeCount, 1);
   });
 
+  it('writes a large batch in several tasks, and none of it if a late row fails', async () => {
+    const result = await page.evaluate(async () => {
+      const store = await globalThis.bundle.openIndexedDbStore('large');
+      const keys = Array.from({ length: 2000 }, (_, index) => `row-${index}`);
+      const { put } = IDBObjectStore.prototype;
+      let [putCount, maxPutCount] = [0, 0];
+      IDBObjectStore.prototype.put = function (...parameters) {
+        maxPutCount = Math.max(maxPutCount, ++putCount);
+        queueMicrotask(() => (putCount = 0));
+        return put.apply(this, parameters);
+      };
+      const countRowsAfterCommit = async (lastValue) => {
+        const segments = new Map(keys.map((key) => [key, Uint8Array.of(1)])).set('last', lastValue);
+        const batch = { metadata: new Map(), segments, isEmpty: () => false };
+        const errorName = await store.commit(batch).catch(({ name }) => name);
+        return [errorName, (await store.readSegments(keys)).filter(Boolean).length];
+      };
+      // IndexedDB cannot store a function.
+      const outcomes = [await countRowsAfterCommit(() => 1), await countRowsAfterCommit(null)];
+      IDBObjectStore.prototype.put = put;
+      await store.close();
+      return { outcomes, maxPutCount };
+    });
+    assert.deepEqual(result, {
+      outcomes: [
+        ['DataCloneError', 0],
+        [undefined, 2000],
+      ],
+      maxPutCount: 256,
+    });
+  });
+
   it('never applies a commit that was aborted while another transaction blocked it', async () => {
     const records = await page.evaluate(() =>
       globalThis.writeAcrossFault('blocked', async (store) => {

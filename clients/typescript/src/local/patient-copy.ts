@@ -34,7 +34,8 @@ export interface CopyHeader {
 export class PatientCopy {
   /** Whether the log may hold a purged record, which only a fold removes. */
   hasPurgedRecord = false;
-  private unwritten: ByteWriter | undefined;
+  /** Only `writeSegment` copies them, because the application of a page cannot yield. */
+  private unwritten: EncodedOperations[] | undefined;
 
   constructor(readonly header: CopyHeader) {}
 
@@ -50,9 +51,8 @@ export class PatientCopy {
   }
 
   append(operations: EncodedOperations, counter: 'baseBytes' | 'changeBytes'): void {
-    const writer = (this.unwritten ??= new ByteWriter());
-    const previousSize = writer.size;
-    this.header[counter] += operations.write(writer).size - previousSize;
+    (this.unwritten ??= []).push(operations);
+    this.header[counter] += operations.getByteCount();
   }
 
   isBelowMinVersion(): boolean {
@@ -86,7 +86,7 @@ export class PatientCopy {
     selectFields?: FieldSelector,
   ): Records<EncodedValue> {
     const records: Records<EncodedValue> = new Map();
-    for (const segment of this.unwritten ? [...segments, this.unwritten.toBytes()] : segments) {
+    for (const segment of segments) {
       if (!segment) {
         throw new MalformedDataError(`store lacks a segment of copy ${this.header.id}`);
       }
@@ -94,6 +94,9 @@ export class PatientCopy {
         applyOperations(records, EncodedOperations.read(reader).decode(selectFields));
       }
     }
+    this.unwritten?.forEach((operations) =>
+      applyOperations(records, operations.decode(selectFields)),
+    );
     return records;
   }
 
@@ -112,7 +115,12 @@ export class PatientCopy {
   /** Adds the operations that were appended since the last call to `batch`, as one segment. */
   writeSegment(batch: WriteBatch): void {
     if (this.unwritten) {
-      batch.segments.set(this.getSegmentKey(this.header.segmentCount++), this.unwritten.toBytes());
+      // The buffer has the exact size, because IndexedDB stores the whole buffer of a view.
+      const writer = new ByteWriter(
+        this.unwritten.reduce((sum, operations) => sum + operations.getByteCount(), 0),
+      );
+      this.unwritten.forEach((operations) => operations.write(writer));
+      batch.segments.set(this.getSegmentKey(this.header.segmentCount++), writer.buffer);
       this.unwritten = undefined;
     }
   }

@@ -1,9 +1,11 @@
 import xxhash from 'xxhashjs';
+import { isTimeSliceOver, yieldToEventLoop } from '../event-loop.js';
 import type { WriteBatch } from '../store/store.js';
 import type { PatientCopy } from './patient-copy.js';
 import type { TeamReplica } from './replica.js';
 
 const KEY_PREFIX = 'patientHashes/';
+const HASHES_PER_YIELD_CHECK = 256;
 
 /**
  * For each team, the 32-bit hashes of the IDs of the patients that it had at its cursor. A hash without
@@ -46,6 +48,19 @@ export class PatientHashes {
     this.markChanged(team);
     const excluded = new Set([...this.hashCopies(team), ...Array.from(purgedPatients, hashId)]);
     return hashes.filter((hash) => !excluded.has(hash)).map(formatRemoval);
+  }
+
+  /** Computes in several tasks what the first `writeRow` after a start needs, because that cannot yield. */
+  async fillCache(team: TeamReplica | undefined): Promise<void> {
+    let hashCount = 0;
+    for (const [patient, copy] of team?.copy ?? []) {
+      if (!this.hashCache.has(copy)) {
+        this.hashCache.set(copy, hashId(patient));
+        if (++hashCount % HASHES_PER_YIELD_CHECK === 0 && isTimeSliceOver()) {
+          await yieldToEventLoop();
+        }
+      }
+    }
   }
 
   /** Stores the present patients of `team`. */

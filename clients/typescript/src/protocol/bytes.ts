@@ -5,6 +5,11 @@ const MAX_VARINT_BYTES = 10;
 /** Below this length a loop copies faster than `subarray` and `set`, which allocate a view. */
 const SHORT_COPY_BYTES = 48;
 
+/** Returns the size of what `writeVarint` writes for `value`, which is below 2 ** 32. */
+export function getVarintBytes(value: number): number {
+  return Math.ceil((32 - Math.clz32(value | 1)) / 7);
+}
+
 /** Reads the primitives of the binary format. Throws `MalformedDataError` at the end of input. */
 export class ByteReader {
   constructor(
@@ -121,7 +126,7 @@ export class ByteWriter {
   }
 
   writeVarint(value: number): this {
-    this.reserve(MAX_VARINT_BYTES);
+    this.reserve(value < 2 ** 32 ? getVarintBytes(value) : MAX_VARINT_BYTES);
     let remaining = value;
     while (remaining >= 0x80) {
       this.buffer[this.size++] = (remaining & 0x7f) | 0x80;

@@ -1,5 +1,5 @@
 import { MalformedDataError } from '../errors.js';
-import { ByteReader, ByteWriter } from './bytes.js';
+import { ByteReader, ByteWriter, getVarintBytes } from './bytes.js';
 import { JsonText } from './json-text.js';
 import { decodeUtf8 } from './utf8.js';
 
@@ -112,6 +112,13 @@ export class EncodedOperations {
       0,
       values.size,
     );
+  }
+
+  /** Returns the size of what `write` writes. */
+  getByteCount(): number {
+    const structureLength = this.structureEnd - this.structureStart;
+    const totalLength = structureLength + this.valuesEnd - this.valuesStart;
+    return getVarintBytes(structureLength) + getVarintBytes(totalLength) + totalLength;
   }
 
   write(writer: ByteWriter): ByteWriter {

@@ -1,4 +1,5 @@
 import { MalformedDataError } from '../errors.js';
+import { isTimeSliceOver, yieldToEventLoop } from '../event-loop.js';
 import { BLOCK_FORMAT_VERSION, readChanges } from './block.js';
 import { ByteReader } from './bytes.js';
 import { REMOVE_REASONS, RESYNC_REASONS } from './events.js';
@@ -16,6 +17,8 @@ const ROWS_FORMAT_VERSION = 3;
 const HEADER_BYTES = 13;
 /** The rate of a page is extrapolated only after this fraction of `maxPageMillis`. */
 const MIN_RATE_SAMPLE_FRACTION = 0.2;
+/** The decoding of a smaller page never yields, and a larger frame has its own task. */
+const MAX_UNSLICED_BYTES = 64 << 10;
 // The order of the elements of both arrays is part of the binary format.
 const FRAME_TYPES = ['notices', 'state', 'changes', 'page_end', 'bundle'] as const;
 const NOTICE_TAGS = [
@@ -31,6 +34,13 @@ interface FrameHeader {
   /** For `changes`, the reader skips changes with a lower offset. */
   readonly fromOffset: number;
   readonly payloadLength: number;
+}
+
+let pausedDecoderCount = 0;
+
+/** Returns whether the decoding of a page waits for its turn, and not for the network. */
+export function isDecoderPaused(): boolean {
+  return pausedDecoderCount > 0;
 }
 
 /** A page needs over `maxPageMillis` at its rate so far. */
@@ -87,6 +97,14 @@ export async function* readPages(
         byteCount = 0;
         pageStartMillis = undefined;
       } else {
+        if (
+          byteCount > MAX_UNSLICED_BYTES &&
+          (buffer.length > MAX_UNSLICED_BYTES || isTimeSliceOver())
+        ) {
+          pausedDecoderCount++;
+          await yieldToEventLoop();
+          pausedDecoderCount--;
+        }
         for (const event of readEvents(header, reader)) {
           events.push(event);
         }

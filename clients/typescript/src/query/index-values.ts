@@ -3,6 +3,14 @@ import type { JsonText } from '../protocol/json-text.js';
 /** A field's value in an index. A missing field, an array and an object count as null. */
 export type IndexValue = null | boolean | number | string;
 
+/** It follows the first character of every encoded value. */
+export const KEY_END = '5';
+
+/** The code units that `encodeUnit` replaces. */
+const SPECIAL_UNITS = /[^\x02-\ud7ff]/g; // eslint-disable-line no-control-regex
+
+const numberView = new DataView(new ArrayBuffer(8));
+
 export function toIndexValue(json: JsonText | undefined): IndexValue {
   const first = json?.text[0];
   return !json || first === '[' || first === '{' ? null : (json.toValue() as IndexValue);
@@ -17,48 +25,33 @@ export function isIndexValue(value: unknown): value is IndexValue {
   );
 }
 
-/** Compares the leading elements of `values` with all of `bound`. */
-export function compareToBound(
-  values: readonly IndexValue[],
-  bound: readonly IndexValue[],
-): number {
-  for (let index = 0; index < bound.length; index++) {
-    const order = compareValues(values[index] ?? null, bound[index] ?? null);
-    if (order !== 0) {
-      return order;
-    }
-  }
-  return 0;
+/**
+ * Returns a string that `<` orders as the lists of values: null, false, true, numbers, and strings by
+ * code point. The key of a list starts with that of each of its prefixes.
+ */
+export function encodeKey(values: readonly IndexValue[]): string {
+  return values.map(encodeValue).join('');
 }
 
-/** The order is null, false, true, numbers, and strings by code point. */
-export function compareValues(left: IndexValue, right: IndexValue): number {
-  if (left === right) {
-    return 0;
+function encodeValue(value: IndexValue): string {
+  if (typeof value === 'string') {
+    return `4${value.replace(SPECIAL_UNITS, encodeUnit)}\0`;
   }
-  if (typeof left === 'string' && typeof right === 'string') {
-    return compareCodePoints(left, right);
+  if (typeof value !== 'number') {
+    return value === null ? '0' : value ? '2' : '1';
   }
-  return getTypeRank(left) - getTypeRank(right) || Number(left) - Number(right);
+  // The sum has no negative zero. The bits of a negative double descend as it ascends.
+  numberView.setFloat64(0, value + 0);
+  const bytes = Array.from(new Uint8Array(numberView.buffer), (byte, index) =>
+    value < 0 ? byte ^ 0xff : index === 0 ? byte ^ 0x80 : byte,
+  );
+  return `3${String.fromCharCode(...bytes)}`;
 }
 
-function getTypeRank(value: IndexValue): number {
-  return value === null ? 0 : typeof value === 'boolean' ? 1 : typeof value === 'number' ? 2 : 3;
-}
-
-function compareCodePoints(left: string, right: string): number {
-  const length = Math.min(left.length, right.length);
-  for (let index = 0; index < length; index++) {
-    const leftUnit = left.charCodeAt(index);
-    const rightUnit = right.charCodeAt(index);
-    if (leftUnit !== rightUnit) {
-      return getUnitRank(leftUnit) - getUnitRank(rightUnit);
-    }
-  }
-  return left.length - right.length;
-}
-
-/** A surrogate belongs to a code point above all others. */
-function getUnitRank(unit: number): number {
-  return unit >= 0xd800 && unit <= 0xdfff ? unit + 0x10000 : unit;
+/** Avoids the terminator, and moves the surrogates above all other code units. */
+function encodeUnit(character: string): string {
+  const unit = character.charCodeAt(0);
+  return unit < 2
+    ? String.fromCharCode(1, unit + 1)
+    : String.fromCharCode(unit < 0xe000 ? unit + 0x2000 : unit - 0x800);
 }

@@ -4,7 +4,7 @@ import type { Listeners } from '../listeners.js';
 import type { LocalState } from '../local/local-state.js';
 import { validateQuery } from './query.js';
 import type { IndexDefinitions, Query, QueryRow, ValidQuery } from './query.js';
-import { compareEntries, RecordIndex } from './record-index.js';
+import { RecordIndex } from './record-index.js';
 
 /** The delay after which a watch repeats a query that the store has failed. */
 const RETRY_DELAY_MILLIS = 1000;
@@ -121,7 +121,7 @@ export class QueryRunner {
     const isRepeated =
       result?.rows.length === rows.length &&
       String(result.error) === String(error) &&
-      result.rows.every((row, index) => compareEntries(row, rows[index] ?? row) === 0);
+      result.rows.every((row, index) => isSameRow(row, rows[index] ?? row));
     if (!isRepeated && this.watches.has(watch)) {
       watch.result = { rows, error };
       try {
@@ -134,4 +134,12 @@ export class QueryRunner {
       }
     }
   }
+}
+
+function isSameRow(left: QueryRow, right: QueryRow): boolean {
+  return (
+    left.patient === right.patient &&
+    left.record === right.record &&
+    left.values.every((value, index) => value === right.values[index])
+  );
 }

@@ -1,7 +1,7 @@
 import { isPlainObject } from '../protocol/json-text.js';
 import { checkIdentifier } from '../protocol/limits.js';
 import { checkNoMembers } from '../protocol/mutation.js';
-import { isIndexValue } from './index-values.js';
+import { encodeKey, isIndexValue, KEY_END } from './index-values.js';
 import type { IndexValue } from './index-values.js';
 
 const MAX_INDEX_COUNT = 16;
@@ -40,11 +40,9 @@ export interface QueryRow {
 
 export interface ValidQuery {
   readonly index: string;
-  readonly equals: readonly IndexValue[];
-  /** `equals`, followed by `from` if the query has it. */
-  readonly lowerBound: readonly IndexValue[];
-  /** `equals`, followed by `to`. */
-  readonly upperBound: readonly IndexValue[] | undefined;
+  /** The range of the keys that match, which excludes `endKey`. */
+  readonly startKey: string;
+  readonly endKey: string;
   readonly patients: ReadonlySet<string> | undefined;
   readonly limit: number | undefined;
 }
@@ -117,9 +115,8 @@ export function validateQuery(query: Query, indexes: IndexDefinitions): ValidQue
   patientSet?.forEach((patient) => checkIdentifier('patient', patient));
   return {
     index,
-    equals: values,
-    lowerBound: from === undefined ? values : [...values, from],
-    upperBound: to === undefined ? undefined : [...values, to],
+    startKey: encodeKey(from === undefined ? values : [...values, from]),
+    endKey: to === undefined ? encodeKey(values) + KEY_END : encodeKey([...values, to]),
     patients: patientSet,
     limit,
   };

@@ -2,7 +2,7 @@ import { QueryError } from '../errors.js';
 import { isTimeSliceOver, yieldToEventLoop } from '../event-loop.js';
 import type { LocalState } from '../local/local-state.js';
 import type { FieldSelector, Records } from '../protocol/operations.js';
-import { compareToBound, compareValues, toIndexValue } from './index-values.js';
+import { encodeKey, toIndexValue } from './index-values.js';
 import { MAX_ROWS_PER_QUERY } from './query.js';
 import type { IndexDefinition, IndexDefinitions, QueryRow, ValidQuery } from './query.js';
 import { SortedList } from './sorted-list.js';
@@ -11,14 +11,22 @@ const MAX_INDEX_BYTES = 64 << 20;
 const ENTRY_OVERHEAD_BYTES = 96;
 const VALUE_OVERHEAD_BYTES = 16;
 /** Above this count, one pass over all entries is faster than a search for each. */
-const MAX_SINGLE_DELETES = 1024;
+const MAX_SINGLE_DELETES = 512;
 
 interface Index extends IndexDefinition {
   readonly entries: SortedList<Entry>;
 }
 
 interface Entry extends QueryRow {
+  readonly key: string;
   readonly index: Index;
+  readonly owner: PatientEntries;
+}
+
+interface PatientEntries {
+  readonly entries: Entry[];
+  byteCount: number;
+  /** No query returns a dropped entry that is still in its list. */
   isDropped: boolean;
 }
 
@@ -30,35 +38,45 @@ interface Entry extends QueryRow {
  */
 export class RecordIndex {
   private readonly indexes: ReadonlyMap<string, Index>;
-  private readonly entriesByPatient = new Map<string, Entry[]>();
+  private readonly entriesByPatient = new Map<string, PatientEntries>();
   /** Includes each visible patient that is not indexed. It is undefined until a query needs them all. */
   private unindexedPatients: Set<string> | undefined;
   private byteCount = 0;
+  /** The number of dropped entries that the running sweep has yet to delete. */
+  private unsweptCount = 0;
 
   constructor(definitions: IndexDefinitions) {
     this.indexes = new Map(
       Object.entries(definitions).map(([name, definition]) => [
         name,
-        { ...definition, entries: new SortedList<Entry>(compareEntries) },
+        { ...definition, entries: new SortedList<Entry>() },
       ]),
     );
   }
 
   dropPatients(patients: Iterable<string>): void {
-    const dropped: Entry[] = [];
+    const dropped: PatientEntries[] = [];
+    let entryCount = 0;
     for (const patient of patients) {
       this.unindexedPatients?.add(patient);
-      for (const entry of this.entriesByPatient.get(patient) ?? []) {
-        entry.isDropped = true;
-        this.byteCount -= estimateBytes(entry);
-        dropped.push(entry);
+      const owner = this.entriesByPatient.get(patient);
+      if (owner) {
+        this.entriesByPatient.delete(patient);
+        owner.isDropped = true;
+        this.byteCount -= owner.byteCount;
+        entryCount += owner.entries.length;
+        dropped.push(owner);
       }
-      this.entriesByPatient.delete(patient);
     }
-    if (dropped.length > MAX_SINGLE_DELETES) {
-      this.indexes.forEach(({ entries }) => entries.retain(({ isDropped }) => !isDropped));
+    if (this.unsweptCount > 0) {
+      this.unsweptCount += entryCount;
+    } else if (entryCount > MAX_SINGLE_DELETES) {
+      this.unsweptCount = entryCount;
+      void this.sweepEntries();
     } else {
-      dropped.forEach((entry) => entry.index.entries.delete(entry));
+      dropped
+        .flatMap(({ entries }) => entries)
+        .forEach((entry) => entry.index.entries.delete(entry));
     }
   }
 
@@ -106,20 +124,38 @@ export class RecordIndex {
     return selected;
   };
 
+  /** Deletes the dropped entries in several tasks. */
+  private async sweepEntries(): Promise<void> {
+    for (;;) {
+      for (const { entries } of this.indexes.values()) {
+        for (const deletedCount of entries.retain(({ owner }) => !owner.isDropped)) {
+          if ((this.unsweptCount -= deletedCount) === 0) {
+            return;
+          }
+          if (isTimeSliceOver()) {
+            await yieldToEventLoop();
+          }
+        }
+      }
+    }
+  }
+
   private addPatient(patient: string, records: Records): void {
-    const entries: Entry[] = [];
+    const owner: PatientEntries = { entries: [], byteCount: 0, isDropped: false };
     for (const [record, fields] of records) {
       for (const index of this.indexes.values()) {
         if (record.startsWith(index.recordPrefix)) {
           const values = index.fields.map((field) => toIndexValue(fields.get(field)));
-          const entry = { patient, record, values, index, isDropped: false };
-          this.byteCount += estimateBytes(entry);
+          const key = encodeKey([...values, patient, record]);
+          const entry = { key, patient, record, values, index, owner };
+          owner.byteCount += estimateBytes(entry);
+          owner.entries.push(entry);
           index.entries.insert(entry);
-          entries.push(entry);
         }
       }
     }
-    this.entriesByPatient.set(patient, entries);
+    this.entriesByPatient.set(patient, owner);
+    this.byteCount += owner.byteCount;
     this.checkSize();
   }
 
@@ -133,20 +169,16 @@ export class RecordIndex {
   }
 
   private selectRows(query: ValidQuery): QueryRow[] {
-    const { equals, lowerBound, upperBound, patients, limit = MAX_ROWS_PER_QUERY + 1 } = query;
+    const { startKey, endKey, patients, limit = MAX_ROWS_PER_QUERY + 1 } = query;
     const rows: QueryRow[] = [];
-    this.indexes.get(query.index)?.entries.visitFrom(
-      ({ values }) => compareToBound(values, lowerBound) < 0,
-      ({ patient, record, values }) => {
-        const isInRange = upperBound
-          ? compareToBound(values, upperBound) < 0
-          : compareToBound(values, equals) === 0;
-        if (isInRange && (!patients || patients.has(patient))) {
+    this.indexes
+      .get(query.index)
+      ?.entries.visitFrom(startKey, ({ key, patient, record, values, owner }) => {
+        if (key < endKey && !owner.isDropped && (!patients || patients.has(patient))) {
           rows.push({ patient, record, values: [...values] });
         }
-        return isInRange && rows.length < limit;
-      },
-    );
+        return key < endKey && rows.length < limit;
+      });
     if (rows.length > MAX_ROWS_PER_QUERY) {
       throw new QueryError(
         'too_many_rows',
@@ -155,14 +187,6 @@ export class RecordIndex {
     }
     return rows;
   }
-}
-
-export function compareEntries(left: QueryRow, right: QueryRow): number {
-  return (
-    compareToBound(left.values, right.values) ||
-    compareValues(left.patient, right.patient) ||
-    compareValues(left.record, right.record)
-  );
 }
 
 function estimateBytes({ record, values }: Entry): number {

@@ -1,43 +1,45 @@
-const MAX_CHUNK_LENGTH = 512;
+const MAX_CHUNK_LENGTH = 256;
 
 /**
- * A sorted list of distinct elements, in chunks that bound the cost of an insertion. Unlike a tree,
- * it can delete most of its elements within a few milliseconds.
+ * Elements in ascending order of `key`, in chunks that bound the cost of an insertion. Unlike a tree,
+ * it can delete many elements without a search for each.
  */
-export class SortedList<T> {
+export class SortedList<T extends { readonly key: string }> {
   /** None is empty. */
-  private chunks: T[][] = [];
-
-  constructor(private readonly compare: (left: T, right: T) => number) {}
+  private readonly chunks: T[][] = [];
 
   insert(element: T): void {
-    const { chunkIndex, index } = this.findPosition((other) => this.compare(other, element) < 0);
+    const chunkIndex = this.findChunk(element.key);
     const chunk = (this.chunks[chunkIndex] ??= []);
-    chunk.splice(index, 0, element);
+    chunk.splice(countBelow(chunk, element.key), 0, element);
     if (chunk.length > MAX_CHUNK_LENGTH) {
       this.chunks.splice(chunkIndex + 1, 0, chunk.splice(MAX_CHUNK_LENGTH / 2));
     }
   }
 
-  /** The list must contain `element`. */
+  /** The list must contain `element`. Others can have its key. */
   delete(element: T): void {
-    const { chunkIndex, index } = this.findPosition((other) => this.compare(other, element) < 0);
-    const chunk = this.chunks[chunkIndex] ?? [];
-    chunk.splice(index, 1);
-    if (chunk.length === 0) {
-      this.chunks.splice(chunkIndex, 1);
+    let chunkIndex = this.findChunk(element.key);
+    while (this.chunks[chunkIndex]?.includes(element) === false) {
+      chunkIndex++;
+    }
+    this.filterChunk(chunkIndex, (other) => other !== element);
+  }
+
+  /**
+   * Deletes the elements that fail `predicate`, and yields their count for each chunk. It can miss some
+   * if the list changes between two steps.
+   */
+  *retain(predicate: (element: T) => boolean): Generator<number> {
+    for (let chunkIndex = this.chunks.length - 1; chunkIndex >= 0; chunkIndex--) {
+      yield this.filterChunk(chunkIndex, predicate);
     }
   }
 
-  retain(predicate: (element: T) => boolean): void {
-    this.chunks = this.chunks
-      .map((chunk) => chunk.filter(predicate))
-      .filter((chunk) => chunk.length > 0);
-  }
-
-  /** Visits the elements from the first for which `isBefore` is false, while `visit` returns true. */
-  visitFrom(isBefore: (element: T) => boolean, visit: (element: T) => boolean): void {
-    let { chunkIndex, index } = this.findPosition(isBefore);
+  /** Visits the elements from the first whose key is not below `key`, while `visit` returns true. */
+  visitFrom(key: string, visit: (element: T) => boolean): void {
+    let chunkIndex = this.findChunk(key);
+    let index = countBelow(this.chunks[chunkIndex] ?? [], key);
     for (let chunk; (chunk = this.chunks[chunkIndex]); chunkIndex++, index = 0) {
       for (; index < chunk.length; index++) {
         if (!visit(chunk[index] as T)) {
@@ -47,24 +49,34 @@ export class SortedList<T> {
     }
   }
 
-  private findPosition(isBefore: (element: T) => boolean): { chunkIndex: number; index: number } {
-    const { chunks } = this;
-    const chunkIndex = Math.max(0, countLeading(chunks, (chunk) => isBefore(chunk[0] as T)) - 1);
-    const chunk = chunks[chunkIndex] ?? [];
-    const index = countLeading(chunk, isBefore);
-    // The element at the position can be the first of the next chunk.
-    return index === chunk.length && chunkIndex + 1 < chunks.length
-      ? { chunkIndex: chunkIndex + 1, index: 0 }
-      : { chunkIndex, index };
+  /** Returns the number of deleted elements. */
+  private filterChunk(chunkIndex: number, predicate: (element: T) => boolean): number {
+    const chunk = this.chunks[chunkIndex] ?? [];
+    const retained = chunk.filter(predicate);
+    this.chunks.splice(chunkIndex, 1, ...(retained.length > 0 ? [retained] : []));
+    return chunk.length - retained.length;
+  }
+
+  /** Returns the index of the last chunk that starts below `key`, or 0. */
+  private findChunk(key: string): number {
+    let low = 0;
+    for (let high = this.chunks.length - 1; low < high;) {
+      const middle = (low + high + 1) >>> 1;
+      if ((this.chunks[middle]?.[0]?.key ?? key) < key) {
+        low = middle;
+      } else {
+        high = middle - 1;
+      }
+    }
+    return low;
   }
 }
 
-/** Returns the number of elements that satisfy `predicate`, which all precede the others. */
-function countLeading<T>(elements: readonly T[], predicate: (element: T) => boolean): number {
+function countBelow(elements: readonly { readonly key: string }[], key: string): number {
   let low = 0;
   for (let high = elements.length; low < high;) {
     const middle = (low + high) >>> 1;
-    if (predicate(elements[middle] as T)) {
+    if ((elements[middle]?.key ?? key) < key) {
       low = middle + 1;
     } else {
       high = middle;

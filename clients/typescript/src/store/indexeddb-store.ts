@@ -11,6 +11,9 @@ import type { Marker, Store, WriteBatch } from './store.js';
 
 const SCHEMA_VERSION = 1;
 
+/** Each write request blocks the thread for about 20 microseconds. */
+const MAX_ROWS_PER_TASK = 256;
+
 /** The lock of the page that has just been left can outlast the return to this one. */
 const MAX_RESUME_ATTEMPTS = 20;
 const LOCK_RETRY_MILLIS = 50;
@@ -192,22 +195,33 @@ class IndexedDbStore implements Store {
       return;
     }
     const transaction = this.beginTransaction('readwrite');
+    const { markers } = this.getConnection();
+    const rows = TABLES.flatMap((name) =>
+      [...batch[name]].map(([key, value]) => ({ name, key, value })),
+    );
     let lastWrite: IDBRequest | undefined;
-    try {
-      for (const name of TABLES) {
-        const table = transaction.objectStore(name);
-        for (const [key, value] of batch[name]) {
-          lastWrite = value === null ? table.delete(key) : table.put(value, key);
+    await new Promise<void>((resolve, reject) => {
+      const writeSlice = (): void => {
+        try {
+          const requests = rows.splice(0, MAX_ROWS_PER_TASK).map(({ name, key, value }) => {
+            const table = transaction.objectStore(name);
+            return value === null ? table.delete(key) : table.put(value, key);
+          });
+          if (rows.length > 0) {
+            // The transaction accepts further requests only in the event of an earlier one.
+            requests[0]?.addEventListener('success', writeSlice);
+          } else {
+            lastWrite = markers.writeRows?.(transaction.objectStore('segments')) ?? requests.at(-1);
+          }
+        } catch (error) {
+          // Otherwise the requests that were already made would commit by themselves.
+          tryAbortTransaction(transaction);
+          reject(error instanceof Error ? error : createAbortError());
         }
-      }
-      const { markers } = this.getConnection();
-      lastWrite = markers.writeRows?.(transaction.objectStore('segments')) ?? lastWrite;
-    } catch (error) {
-      // Otherwise the requests that were already made would commit by themselves.
-      transaction.abort();
-      throw error;
-    }
-    await this.awaitTransaction(transaction, lastWrite, signal);
+      };
+      this.awaitTransaction(transaction, () => lastWrite, signal).then(resolve, reject);
+      writeSlice();
+    });
   }
 
   setDisconnectListener(listener: () => void): void {
@@ -282,18 +296,18 @@ class IndexedDbStore implements Store {
    * Waits for `transaction`, which a suspension or `signal` aborts. WebKit can omit the `abort` event
    * if the database is closed next, so the promise rejects as soon as no write can take effect.
    *
-   * @param lastWrite the last request of a `readwrite` transaction. Once it is done, the transaction
+   * @param getLastWrite returns the last request of a `readwrite` transaction. Once it is done, the transaction
    *   can commit although `abort` has not thrown, and only its event gives the outcome.
    */
   private awaitTransaction(
     transaction: IDBTransaction,
-    lastWrite?: IDBRequest,
+    getLastWrite?: () => IDBRequest | undefined,
     signal?: AbortSignal,
   ): Promise<void> {
     const { abortCallbacks } = this.getConnection();
     return new Promise((resolve, reject) => {
       const abortTransaction = (): void => {
-        const mayCommit = lastWrite?.readyState === 'done';
+        const mayCommit = getLastWrite?.()?.readyState === 'done';
         if (tryAbortTransaction(transaction) && !mayCommit) {
           reject(createAbortError());
         }

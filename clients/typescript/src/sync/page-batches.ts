@@ -1,5 +1,6 @@
 import { isTimeSliceOver, yieldToEventLoop } from '../event-loop.js';
 import type { Page } from '../protocol/events.js';
+import { isDecoderPaused } from '../protocol/page-reader.js';
 
 /** A batch ends when the next page has not arrived after this time. */
 const MAX_PAGE_DELAY_MILLIS = 20;
@@ -67,7 +68,14 @@ function getWeightedBytes({ events, byteCount }: Page): number {
 /** Returns the page of `next`, or undefined if it fails, ends the stream or takes too long. */
 function pollPage(next: Promise<IteratorResult<Page>>): Promise<Page | undefined> {
   return new Promise((resolve) => {
-    const timer = setTimeout(resolve, MAX_PAGE_DELAY_MILLIS);
+    const handleTimeout = (): void => {
+      if (isDecoderPaused()) {
+        timer = setTimeout(handleTimeout, MAX_PAGE_DELAY_MILLIS);
+      } else {
+        resolve(undefined);
+      }
+    };
+    let timer = setTimeout(handleTimeout, MAX_PAGE_DELAY_MILLIS);
     next
       .then(
         (result) => resolve(result.done ? undefined : result.value),

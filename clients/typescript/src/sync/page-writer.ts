@@ -104,6 +104,9 @@ export class PageWriter {
   private async applyPages(state: LocalState, pages: readonly Page[]): Promise<PageResult[]> {
     const results: PageResult[] = [];
     let { cursor } = this;
+    if (pages.some(({ events }) => events.some(({ type }) => type !== 'change'))) {
+      await state.replica.hashes.fillCache(state.replica.teams.get(this.team));
+    }
     for (const page of pages) {
       if (results.length > 0 && isTimeSliceOver()) {
         await yieldToEventLoop();
