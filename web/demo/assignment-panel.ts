@@ -122,6 +122,7 @@ export class AssignmentPanel {
     const run = async () => {
       const body = { scope: 'patient', patient, reference: 'demo' };
       const response = await this.api.sendChange('POST', 'purges', body);
+      this.lastOutcome = nothing;
       await this.poller.refresh();
       return { title, content: renderOutcome(response, patient, 'is purged') };
     };

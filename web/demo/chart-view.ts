@@ -9,7 +9,12 @@ import type { Tablet } from './tablet.js';
 import { getText } from './texts.js';
 import { renderWrites } from './write-list.js';
 
-const TIME_OPTIONS = { weekday: 'short', hour: 'numeric', minute: '2-digit' } as const;
+const TIME_OPTIONS = {
+  month: 'short',
+  day: 'numeric',
+  hour: 'numeric',
+  minute: '2-digit',
+} as const;
 
 /** Renders the notes of `patient`, after the held and rejected writes that they do not include. */
 export function renderChart(tablet: Tablet, patient: string): unknown {

@@ -5,6 +5,14 @@ export interface TabletConfig {
   readonly token: string;
 }
 
+/** What an agency's scheduling system tells a tablet before it syncs. */
+export interface Schedule {
+  readonly route: number;
+  readonly date: string;
+  /** The patients with a visit on that route and date, in any team. */
+  readonly patients: readonly string[];
+}
+
 /** What `epochsync demo` serves as `config.json`. */
 export interface DemoConfig {
   /** Differs between runs of the command, each of which has a new cluster. */
@@ -12,5 +20,7 @@ export interface DemoConfig {
   readonly baseUrls: readonly [string, ...string[]];
   readonly adminToken: string;
   readonly tablets: readonly TabletConfig[];
+  readonly schedule: Schedule;
+  /** The patients of the administrator's panel. */
   readonly patients: readonly string[];
 }

@@ -6,6 +6,7 @@ import { mountPage, renderAlert, updatePage } from '#console/view.js';
 import { html, nothing } from 'lit-html';
 import { AssignmentPanel } from './assignment-panel.js';
 import type { DemoConfig } from './config.js';
+import { StoredValue } from './stored-value.js';
 import { renderTablet } from './tablet-view.js';
 import { Tablet } from './tablet.js';
 import { capitalizeWord } from './texts.js';
@@ -29,8 +30,11 @@ async function startDemo(): Promise<void> {
   const config = (await (await fetch('config.json')).json()) as DemoConfig;
   const runPrefix = `${STORAGE_PREFIX}${config.runId}/`;
   await deleteOtherRuns(runPrefix);
+  const isLinkSlow = new StoredValue(`${runPrefix}slow-link`, false);
   const tablets = await Promise.all(
-    config.tablets.map((tablet) => Tablet.open(tablet, config.baseUrls, runPrefix + tablet.user)),
+    config.tablets.map((tablet) =>
+      Tablet.open(tablet, config, runPrefix + tablet.user, () => isLinkSlow.getValue()),
+    ),
   );
   const api = new AdminApi(config.baseUrls, config.adminToken);
   // The tablets work without a node, and the panels need the token's scopes.
@@ -49,6 +53,15 @@ async function startDemo(): Promise<void> {
             <li>Reassign or purge that patient</li>
             <li>Reconnect</li>
           </ol>
+          <button
+            class="switch"
+            role="switch"
+            title="1 Mbit/s and a round trip of 150 ms for each tablet"
+            aria-checked=${isLinkSlow.getValue()}
+            @click=${() => isLinkSlow.setValue(!isLinkSlow.getValue())}
+          >
+            Slow link
+          </button>
           <a href=${consoleUrl} target="_blank" rel="noreferrer">Operator console</a>
         </header>
         <nav id="shortcuts" aria-label="Parts of the demo">

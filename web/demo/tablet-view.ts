@@ -1,9 +1,11 @@
-import { renderAlert, renderBadge } from '#console/view.js';
+import { formatCount } from '#console/format.js';
+import { renderActionButton, renderAlert, renderBadge } from '#console/view.js';
 import { html } from 'lit-html';
 import { keyed } from 'lit-html/directives/keyed.js';
 import { repeat } from 'lit-html/directives/repeat.js';
-import { getPatientName, renderChart } from './chart-view.js';
+import { renderChart } from './chart-view.js';
 import { renderNoteForm } from './note-form.js';
+import { renderPatientList } from './patient-list.js';
 import type { LogEntry } from './sync-log.js';
 import { renderProgress } from './sync-status.js';
 import type { Tablet } from './tablet.js';
@@ -16,16 +18,19 @@ export function renderTablet(tablet: Tablet): unknown {
   const patient = tablet.selectedPatient.getValue();
   const editor =
     patient === null
-      ? html`<p class="hint">This tablet has no patients.</p>`
+      ? html`<p class="hint">No patient is selected.</p>`
       : [renderChart(tablet, patient), renderNoteForm(tablet, patient)];
   const otherWrites = tablet.writes.filter((write) => write.patient !== patient || !write.result);
   return html`<section class="tablet" id=${tablet.config.team} aria-label=${title} tabindex="-1">
     <header>
       <div>
         <h2>${title}</h2>
-        <p class="hint">Tablet of ${tablet.config.user}</p>
+        <p class="hint">
+          ${tablet.config.user} · ${formatCount(tablet.status?.storedPatientCount ?? 0, 'patient')}
+        </p>
         ${renderProgress(tablet)}
       </div>
+      ${renderActionButton('Reset', () => void tablet.resetStore(), { isDisabled: !isOnline })}
       <button
         class="switch"
         role="switch"
@@ -36,7 +41,7 @@ export function renderTablet(tablet: Tablet): unknown {
         ${isOnline ? 'Online' : 'Offline'}
       </button>
     </header>
-    <nav class="patients" aria-label="Patients">${renderPatientButtons(tablet)}</nav>
+    ${renderPatientList(tablet)}
     <div class="editor" tabindex="-1">
       ${keyed(patient, editor)} ${renderAlert('error', tablet.errorText)}
     </div>
@@ -50,27 +55,6 @@ export function renderTablet(tablet: Tablet): unknown {
       </ol>
     </footer>
   </section>`;
-}
-
-/** A lost patient is listed for as long as it has a draft. */
-function renderPatientButtons(tablet: Tablet): unknown {
-  const { views, drafts, selectedPatient } = tablet;
-  const draftPatients = drafts.getValue().flatMap(({ patient, text }) => (text ? [patient] : []));
-  return repeat(
-    [...new Set([...views.keys(), ...draftPatients])].sort(),
-    (patient) => patient,
-    (patient) =>
-      html`<button
-        aria-current=${patient === selectedPatient.getValue()}
-        @click=${() => tablet.selectPatient(patient)}
-      >
-        ${getPatientName(views.get(patient))}
-        <span>
-          <code>${patient}</code>
-          ${draftPatients.includes(patient) ? renderBadge('neutral', 'Draft') : ''}
-        </span>
-      </button>`,
-  );
 }
 
 function renderLogEntry({ severity, label, text, reason, detail }: LogEntry): unknown {

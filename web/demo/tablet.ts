@@ -1,7 +1,7 @@
 import { formatError } from '#console/format.js';
 import { Poller } from '#console/poller.js';
 import { updatePage } from '#console/view.js';
-import { openIndexedDbStore, SyncClient } from '@epochsync/client';
+import { openIndexedDbStore, SyncClient, UnverifiedWritesError } from '@epochsync/client';
 import type {
   AwaitingWrite,
   OperationInput,
@@ -9,9 +9,11 @@ import type {
   QueuedMutation,
   TeamStatus,
 } from '@epochsync/client';
-import type { TabletConfig } from './config.js';
+import type { DemoConfig, TabletConfig } from './config.js';
 import { Drafts } from './drafts.js';
 import type { Draft } from './drafts.js';
+import { INDEXES, PatientFinder } from './patient-finder.js';
+import { createLinkFetch } from './slow-link.js';
 import { StoredValue } from './stored-value.js';
 import { addLogEntry, attachSyncLog, logWithdrawal } from './sync-log.js';
 import type { LogEntry } from './sync-log.js';
@@ -19,6 +21,8 @@ import { getText } from './texts.js';
 
 const REFRESH_INTERVAL_MILLIS = 2000;
 const CALL_TIMEOUT_MILLIS = 10_000;
+/** A page advances the progress bar, and takes 1 s on the slow link. */
+const MAX_PAGE_BYTES = 128 << 10;
 
 /** The state of one tablet: a client with its own IndexedDB database, and the user's drafts. */
 export class Tablet {
@@ -27,6 +31,8 @@ export class Tablet {
   readonly selectedPatient: StoredValue<string | null>;
   readonly drafts: Drafts;
   readonly log: StoredValue<readonly LogEntry[]>;
+  readonly finder: PatientFinder;
+  /** Those of the patients that are listed or selected, or that have a draft or a write. */
   views: ReadonlyMap<string, PatientView> = new Map();
   writes: readonly QueuedMutation[] = [];
   /** Whether a page has arrived since the tablet was last switched online. */
@@ -42,13 +48,20 @@ export class Tablet {
   private constructor(
     readonly config: TabletConfig,
     private readonly client: SyncClient,
-    private readonly baseUrls: readonly string[],
+    private readonly demo: DemoConfig,
     storeName: string,
   ) {
     this.isOnline = new StoredValue(`${storeName}/online`, true);
     this.selectedPatient = new StoredValue<string | null>(`${storeName}/selection`, null);
     this.drafts = new Drafts(`${storeName}/drafts`, []);
     this.log = new StoredValue<readonly LogEntry[]>(`${storeName}/log`, []);
+    this.finder = new PatientFinder(client, demo.schedule, (error) => {
+      if (error) {
+        addLogEntry(this.log, 'error', 'Error', formatError(error));
+      }
+      updatePage();
+      void this.readStore();
+    });
     attachSyncLog(client, this.log, (key) => this.isBeingReplaced(key));
     for (const name of ['change', 'result', 'notice', 'progress'] as const) {
       client.addListener(name, () => void this.readStore());
@@ -73,17 +86,22 @@ export class Tablet {
 
   static async open(
     config: TabletConfig,
-    baseUrls: readonly string[],
+    demo: DemoConfig,
     storeName: string,
+    isLinkSlow: () => boolean,
   ): Promise<Tablet> {
     const client = await SyncClient.open({
-      baseUrls,
+      baseUrls: demo.baseUrls,
       getToken: () => config.token,
       user: config.user,
       store: await openIndexedDbStore(storeName),
+      indexes: INDEXES,
+      fetch: createLinkFetch(isLinkSlow),
+      maxPageBytes: MAX_PAGE_BYTES,
       teamRefreshIntervalMillis: REFRESH_INTERVAL_MILLIS,
     });
-    const tablet = new Tablet(config, client, baseUrls, storeName);
+    const tablet = new Tablet(config, client, demo, storeName);
+    tablet.updatePriorityPatients();
     await tablet.readStore();
     tablet.eraseSavedDrafts();
     await tablet.setOnline(tablet.isOnline.getValue());
@@ -104,10 +122,37 @@ export class Tablet {
     });
   }
 
-  /** The open chart is the first to be brought up to date. */
   selectPatient(patient: string | null): void {
-    this.client.setPriorityPatients(patient === null ? [] : [patient]);
     this.selectedPatient.setValue(patient);
+    this.updatePriorityPatients();
+    void this.readStore();
+  }
+
+  /** Erases the store unless it has the only copy of a write, and starts a first sync. */
+  resetStore(): Promise<void> {
+    return this.runAction(async () => {
+      await this.client.wipe().catch(async (error: unknown) => {
+        if (!(error instanceof UnverifiedWritesError)) {
+          throw error;
+        }
+        await this.client.sync(this.createCallOptions());
+        await this.client.wipe();
+      });
+      this.hasReconnected = false;
+      this.selectPatient(null);
+      if (this.isOnline.getValue()) {
+        this.client.startFollowing();
+      }
+    });
+  }
+
+  /** The open chart and today's visits are the first to be brought up to date. */
+  private updatePriorityPatients(): void {
+    const selected = this.selectedPatient.getValue();
+    this.client.setPriorityPatients([
+      ...(selected ? [selected] : []),
+      ...this.demo.schedule.patients,
+    ]);
   }
 
   /** Queues the draft for `patient`. The draft is kept if the client refuses it. */
@@ -215,7 +260,8 @@ export class Tablet {
   }
 
   private async erasePurgedDrafts(): Promise<void> {
-    const baseUrl = this.baseUrls[Math.floor(Math.random() * this.baseUrls.length)];
+    const { baseUrls } = this.demo;
+    const baseUrl = baseUrls[Math.floor(Math.random() * baseUrls.length)];
     if (baseUrl && this.isOnline.getValue()) {
       const drafts = await this.drafts.erasePurgedDrafts(baseUrl, this.config.token);
       drafts.forEach(({ patient }) => this.logErasedDraft(patient));
@@ -257,16 +303,27 @@ export class Tablet {
   private async readStore(): Promise<void> {
     const { client } = this;
     const readNumber = ++this.readCount;
-    const patients = await client.listPatients();
-    const views = await Promise.all(patients.map((patient) => client.getPatient(patient)));
     const writes = await client.listWrites();
+    const patients = new Set([
+      ...this.finder.visitTimes.keys(),
+      ...this.finder.listPatients(),
+      ...[...writes, ...this.drafts.getValue()].map(({ patient }) => patient),
+      ...[this.selectedPatient.getValue() ?? []].flat(),
+    ]);
+    const views = await Promise.all([...patients].map((patient) => client.getPatient(patient)));
     // The sync log keeps the outcome of a discarded write, without its text.
     await Promise.all(writes.filter(isDiscarded).map(({ key }) => client.dismissWrite(key)));
     if (readNumber === this.readCount) {
       this.views = new Map(views.flatMap((view) => (view ? [[view.patient, view]] : [])));
       this.writes = writes.filter((write) => !isDiscarded(write));
       this.drafts.eraseDrafts(({ patient, isModified }) => !isModified && !this.views.has(patient));
-      this.selectPatient(this.selectedPatient.getValue() ?? patients[0] ?? null);
+      const firstVisit = [...this.finder.visitTimes.keys()].find((patient) =>
+        this.views.has(patient),
+      );
+      if (firstVisit && this.selectedPatient.getValue() === null) {
+        this.selectedPatient.setValue(firstVisit);
+      }
+      updatePage();
     }
     await this.readStatus();
   }

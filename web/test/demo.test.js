@@ -1,9 +1,9 @@
-// The tests are the steps of one session, and run in order.
+// The tests are the steps of one session with the five example patients, and run in order.
 import assert from 'node:assert/strict';
 import { once } from 'node:events';
 import { get } from 'node:http';
 import { after, before, it } from 'node:test';
-import { saveScreenshot, waitForTexts } from '../../clients/typescript/test/support/browser.js';
+import { waitForTexts } from '../../clients/typescript/test/support/browser.js';
 import {
   startCommand,
   TestCluster,
@@ -27,7 +27,7 @@ const HELD_NOTE = 'Wound is healing. No redness today.';
 let demo, browser, page, errors, changes, north, south, administrator;
 
 before(async () => {
-  demo = await startCommand(['demo', '--port=0']);
+  demo = await startCommand(['demo', '--port=0', '--patients-per-team=0']);
   ({ browser, page, errors, changes } = await openPage(demo.urls[0], { width: 1440, height: 820 }));
   [north, south, administrator] = ['Team North', 'Team South', 'Administrator'].map((name) =>
     page.getByRole('region', { name }),
@@ -143,7 +143,6 @@ it('explains what was removed, gained and held after a reconnection', async () =
   await selectPatient(south, 'p-101');
   assert.equal(await south.getByText(HELD_NOTE).count(), 0);
   await waitForErasure(HELD_NOTE);
-  await saveScreenshot(page, 'demo.png');
 });
 
 it('still shows the reasons after a reload', async () => {
@@ -347,7 +346,7 @@ it('replaces a held write on the tablet by keyboard, without a reviewer', async 
   await createConflict('Glucose 150', 'Glucose 155');
   await south.getByRole('switch').focus();
 
-  await activateByKeyboard(getButton(south, 'Replace'), 4);
+  await activateByKeyboard(getButton(south, 'Replace'), 5);
   await page.keyboard.press('End');
   await page.keyboard.type(', measured again');
   await activateByKeyboard(getButton(south, 'Save'), 2);

@@ -12,6 +12,7 @@ import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 
 /**
@@ -24,6 +25,7 @@ import picocli.CommandLine.Spec;
 public final class DemoCommand implements Callable<Integer> {
   private static final int NODE_COUNT = 3;
   private static final int PARTITION_COUNT = 8;
+  private static final int MAX_PATIENTS_PER_TEAM = 6000;
 
   /** The launcher sets this property to the directory of the built page. */
   private static final String PAGE_DIRECTORY_PROPERTY = "epochsync.demo.directory";
@@ -37,8 +39,20 @@ public final class DemoCommand implements Callable<Integer> {
       description = "Loopback port of the page, or 0 for any free port.")
   private int port;
 
+  @Option(
+      names = "--patients-per-team",
+      defaultValue = "1500",
+      paramLabel = "COUNT",
+      description = "Generated patients in each team, besides the five examples. At most " + MAX_PATIENTS_PER_TEAM + ".")
+  private int patientsPerTeam;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
+    if (patientsPerTeam < 0 || patientsPerTeam > MAX_PATIENTS_PER_TEAM) {
+      throw new ParameterException(
+          spec.commandLine(),
+          "--patients-per-team is " + patientsPerTeam + ", expected 0 to " + MAX_PATIENTS_PER_TEAM);
+    }
     PrintWriter output = spec.commandLine().getOut();
     try (DemoServer server =
         new DemoServer(port, Path.of(System.getProperty(PAGE_DIRECTORY_PROPERTY, "web/dist")))) {
@@ -48,7 +62,7 @@ public final class DemoCommand implements Callable<Integer> {
           .flush();
       try (LocalCluster cluster =
           LocalCluster.startTemporary(createClusterOptions(directory, server.getOrigins()))) {
-        server.start(DemoData.populateCluster(cluster));
+        server.start(DemoData.populateCluster(cluster, patientsPerTeam));
         output.printf("ready %s/%n", server.getOrigins().getFirst()).flush();
         Thread.currentThread().join();
       }

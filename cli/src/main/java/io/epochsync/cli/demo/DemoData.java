@@ -12,21 +12,25 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
+import java.time.LocalDate;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.stream.IntStream;
 
 /** The demo's teams, users and synthetic patients. */
 final class DemoData {
   private static final List<String> TEAMS = List.of("north", "south");
   private static final ObjectMapper MAPPER = new ObjectMapper();
+  private static final int IMPORT_BATCH_SIZE = 250;
   private static final int MAX_RETRY_COUNT = 60;
   private static final long RETRY_DELAY_MILLIS = 500;
 
   private DemoData() {}
 
   /** Creates the data in the empty {@code cluster}, and returns what the page needs to use it. */
-  static DemoConfig populateCluster(LocalCluster cluster) throws IOException, InterruptedException {
+  static DemoConfig populateCluster(LocalCluster cluster, int patientsPerTeam) throws IOException, InterruptedException {
     List<DemoConfig.Tablet> tablets = new ArrayList<>();
     for (String team : TEAMS) {
       String user = "nurse-" + (tablets.size() + 1);
@@ -35,29 +39,38 @@ final class DemoData {
       tablets.add(
           new DemoConfig.Tablet(team, user, cluster.createDeviceToken(user, "tablet-" + team)));
     }
+    LocalDate date = LocalDate.now(ZoneId.systemDefault());
+    DemoPatients patients = new DemoPatients(date);
+    for (String team : TEAMS) {
+      for (int start = 0; start < patientsPerTeam; start += IMPORT_BATCH_SIZE) {
+        importPatients(
+            cluster,
+            IntStream.range(start, Math.min(patientsPerTeam, start + IMPORT_BATCH_SIZE))
+                .mapToObj(index -> patients.createPatient(team, index))
+                .toList());
+      }
+    }
+    importPatients(cluster, patients.examples);
     return new DemoConfig(
         UUID.randomUUID().toString(),
         cluster.getClientUrls(),
         cluster.createAdminToken(),
         tablets,
-        importPatients(cluster));
+        new DemoConfig.Schedule(DemoPatients.OWN_ROUTE, date.toString(), patients.scheduledPatients),
+        patients.examples.stream().map(DemoPatients.Patient::patient).toList());
   }
 
-  /** Returns the IDs of the imported patients. */
-  private static List<String> importPatients(LocalCluster cluster)
+  private static void importPatients(LocalCluster cluster, List<DemoPatients.Patient> patients)
       throws IOException, InterruptedException {
-    String lines;
-    try (InputStream input = requireNonNull(DemoData.class.getResourceAsStream("patients.jsonl"))) {
-      lines = new String(input.readAllBytes(), StandardCharsets.UTF_8);
+    StringBuilder lines = new StringBuilder();
+    for (DemoPatients.Patient patient : patients) {
+      lines.append(MAPPER.writeValueAsString(patient)).append('\n');
     }
     JsonNode errors =
-        MAPPER.readTree(sendAdminRequest(cluster, "POST", "import", lines)).path("errors");
+        MAPPER.readTree(sendAdminRequest(cluster, "POST", "import", lines.toString())).path("errors");
     if (!errors.isEmpty()) {
       throw new IOException("the import of the demo's patients failed: " + errors);
     }
-    return MAPPER.readerFor(JsonNode.class).<JsonNode>readValues(lines).readAll().stream()
-        .map(line -> line.path("patient").asText())
-        .toList();
   }
 
   private static String sendAdminRequest(
