@@ -1,6 +1,9 @@
 /** Long computations end their task after this time, so that the application stays responsive. */
 const TIME_SLICE_MILLIS = 15;
 
+/** A loop over the events of a page checks its time slice after this many. */
+export const EVENTS_PER_YIELD_CHECK = 2048;
+
 /** It is shared, because the steps of all clients can follow each other as microtasks of one task. */
 let sliceStartMillis = 0;
 

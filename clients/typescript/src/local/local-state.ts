@@ -284,12 +284,12 @@ export class LocalState {
   }
 
   /** Applies `page`, which can have waited in a buffer for any time. */
-  applyPage(
+  async applyPage(
     team: string,
     answeredCursor: string | null,
     page: Page,
     requestTime: RequestTime,
-  ): PageOutcome {
+  ): Promise<PageOutcome> {
     const wasResyncing = this.replica.teams.get(team)?.header.isResyncing === true;
     if (answeredCursor === this.replica.getCursor(team)) {
       this.replayer
@@ -299,7 +299,7 @@ export class LocalState {
     const resyncedPatients = page.events.some(isTeamResync)
       ? this.listPatientsWithWrites(team)
       : [];
-    const outcome = applyPage(this.replica, team, answeredCursor, page, requestTime);
+    const outcome = await applyPage(this.replica, team, answeredCursor, page, requestTime);
     if (outcome.type === 'stale') {
       return outcome;
     }

@@ -1,4 +1,5 @@
 import { GapError } from '../errors.js';
+import { EVENTS_PER_YIELD_CHECK, isTimeSliceOver, yieldToEventLoop } from '../event-loop.js';
 import { hasAllRemovals, isTeamResync } from '../protocol/events.js';
 import type { ChangeEvent, Notice, Page, StateEvent } from '../protocol/events.js';
 import { EncodedOperations } from '../protocol/operations.js';
@@ -21,13 +22,13 @@ export type PageOutcome =
  *
  * @param answeredCursor the cursor of the request, or of the previous page of the same stream
  */
-export function applyPage(
+export async function applyPage(
   replica: Replica,
   teamId: string,
   answeredCursor: string | null,
   page: Page,
   requestTime: RequestTime,
-): PageOutcome {
+): Promise<PageOutcome> {
   const notices: Notice[] = [];
   if (answeredCursor !== replica.getCursor(teamId)) {
     return { type: 'stale', notices };
@@ -44,7 +45,11 @@ export function applyPage(
     replica.hashes.writeRow(team);
     return { type: 'gap', notices, error: new GapError(teamId, patient, detail) };
   };
+  let eventCount = 0;
   for (const event of page.events) {
+    if (++eventCount % EVENTS_PER_YIELD_CHECK === 0 && isTimeSliceOver()) {
+      await yieldToEventLoop();
+    }
     if (event.type === 'remove' || event.type === 'resync') {
       notices.push(event);
       applyNotice(replica, team, event);

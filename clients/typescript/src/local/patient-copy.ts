@@ -34,7 +34,7 @@ export interface CopyHeader {
 export class PatientCopy {
   /** Whether the log may hold a purged record, which only a fold removes. */
   hasPurgedRecord = false;
-  /** Only `writeSegment` copies them, because the application of a page cannot yield. */
+  /** Only `writeSegment` copies them, once their total size is known. */
   private unwritten: EncodedOperations[] | undefined;
 
   constructor(readonly header: CopyHeader) {}

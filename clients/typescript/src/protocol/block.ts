@@ -154,17 +154,16 @@ class OperationsReader {
   }
 }
 
-/** Returns those of the `changeCount` changes in `content` that are at or after `fromOffset`. */
-export function readChanges(
+/** Yields those of the `changeCount` changes in `content` that are at or after `fromOffset`. */
+export function* readChanges(
   changeCount: number,
   content: ByteReader,
   fromOffset: number,
-): ChangeEvent[] {
+): Generator<ChangeEvent> {
   const columns = readColumns(content);
   const { gaps, commitTimes, firstVersions, patients, users } = columns;
   const operations = new OperationsReader(columns, changeCount);
   const histories: PatientHistory[] = [];
-  const changes: ChangeEvent[] = [];
   for (let index = 0, offset = -1, committedAtMillis = 0; index < changeCount; index++) {
     offset += 1 + gaps.readVarint();
     committedAtMillis += commitTimes.readSignedVarint();
@@ -185,8 +184,7 @@ export function readChanges(
       operations: operations.readOperations(history),
     };
     if (offset >= fromOffset) {
-      changes.push(change);
+      yield change;
     }
   }
-  return changes;
 }

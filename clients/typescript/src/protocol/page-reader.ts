@@ -1,5 +1,5 @@
 import { MalformedDataError } from '../errors.js';
-import { isTimeSliceOver, yieldToEventLoop } from '../event-loop.js';
+import { EVENTS_PER_YIELD_CHECK, isTimeSliceOver, yieldToEventLoop } from '../event-loop.js';
 import { BLOCK_FORMAT_VERSION, readChanges } from './block.js';
 import { ByteReader } from './bytes.js';
 import { REMOVE_REASONS, RESYNC_REASONS } from './events.js';
@@ -41,6 +41,12 @@ let pausedDecoderCount = 0;
 /** Returns whether the decoding of a page waits for its turn, and not for the network. */
 export function isDecoderPaused(): boolean {
   return pausedDecoderCount > 0;
+}
+
+async function pauseDecoder(): Promise<void> {
+  pausedDecoderCount++;
+  await yieldToEventLoop();
+  pausedDecoderCount--;
 }
 
 /** A page needs over `maxPageMillis` at its rate so far. */
@@ -101,12 +107,12 @@ export async function* readPages(
           byteCount > MAX_UNSLICED_BYTES &&
           (buffer.length > MAX_UNSLICED_BYTES || isTimeSliceOver())
         ) {
-          pausedDecoderCount++;
-          await yieldToEventLoop();
-          pausedDecoderCount--;
+          await pauseDecoder();
         }
         for (const event of readEvents(header, reader)) {
-          events.push(event);
+          if (events.push(event) % EVENTS_PER_YIELD_CHECK === 0 && isTimeSliceOver()) {
+            await pauseDecoder();
+          }
         }
       }
       header = undefined;
@@ -145,7 +151,7 @@ function selectFormatVersion(header: FrameHeader, payload: Uint8Array): number {
   return payload[0] === ROWS_FORMAT_VERSION ? ROWS_FORMAT_VERSION : BLOCK_FORMAT_VERSION;
 }
 
-function readEvents(header: FrameHeader, reader: ByteReader): PageEvent[] {
+function readEvents(header: FrameHeader, reader: ByteReader): Iterable<PageEvent> {
   if (header.type === 'notices') {
     return reader.readList(() => readNotice(reader));
   }
@@ -216,7 +222,7 @@ function readState(reader: ByteReader): StateEvent {
 
 /** Reads a block that has one change for each whole state. */
 function readBundle(reader: ByteReader): StateEvent[] {
-  return readBlock(reader, 0).map(({ patient, version, operations }) => ({
+  return Array.from(readBlock(reader, 0), ({ patient, version, operations }) => ({
     type: 'state',
     patient,
     version,
@@ -228,7 +234,7 @@ function readBundle(reader: ByteReader): StateEvent[] {
 }
 
 /** Returns the changes of a block that are at or after `fromOffset`, in offset order. */
-function readBlock(reader: ByteReader, fromOffset: number): ChangeEvent[] {
+function readBlock(reader: ByteReader, fromOffset: number): Iterable<ChangeEvent> {
   return readChanges(reader.readVarint(MAX_CHANGES_PER_BLOCK), readSection(reader), fromOffset);
 }
 

@@ -114,7 +114,7 @@ export class PageWriter {
       // A wiped store has the same cursor as a first pull.
       const outcome: PageOutcome =
         this.resumeCount === this.attempt.database.resumeCount
-          ? state.applyPage(this.team, cursor, page, this.requestTime)
+          ? await state.applyPage(this.team, cursor, page, this.requestTime)
           : { type: 'stale', notices: [] };
       results.push({ page, outcome });
       if (outcome.type !== 'applied') {
