@@ -43,7 +43,10 @@ public final class DemoCommand implements Callable<Integer> {
       names = "--patients-per-team",
       defaultValue = "1500",
       paramLabel = "COUNT",
-      description = "Generated patients in each team, besides the five examples. At most " + MAX_PATIENTS_PER_TEAM + ".")
+      description =
+          "Generated patients in each team, besides the five examples. At most "
+              + MAX_PATIENTS_PER_TEAM
+              + ".")
   private int patientsPerTeam;
 
   @Override

@@ -1,17 +1,13 @@
 package io.epochsync.cli.demo;
 
-import static java.util.Objects.requireNonNull;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.epochsync.cli.LocalCluster;
 import java.io.IOException;
-import java.io.InputStream;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
-import java.nio.charset.StandardCharsets;
 import java.time.LocalDate;
 import java.time.ZoneId;
 import java.util.ArrayList;
@@ -30,7 +26,8 @@ final class DemoData {
   private DemoData() {}
 
   /** Creates the data in the empty {@code cluster}, and returns what the page needs to use it. */
-  static DemoConfig populateCluster(LocalCluster cluster, int patientsPerTeam) throws IOException, InterruptedException {
+  static DemoConfig populateCluster(LocalCluster cluster, int patientsPerTeam)
+      throws IOException, InterruptedException {
     List<DemoConfig.Tablet> tablets = new ArrayList<>();
     for (String team : TEAMS) {
       String user = "nurse-" + (tablets.size() + 1);
@@ -56,7 +53,8 @@ final class DemoData {
         cluster.getClientUrls(),
         cluster.createAdminToken(),
         tablets,
-        new DemoConfig.Schedule(DemoPatients.OWN_ROUTE, date.toString(), patients.scheduledPatients),
+        new DemoConfig.Schedule(
+            DemoPatients.OWN_ROUTE, date.toString(), patients.scheduledPatients),
         patients.examples.stream().map(DemoPatients.Patient::patient).toList());
   }
 
@@ -67,7 +65,9 @@ final class DemoData {
       lines.append(MAPPER.writeValueAsString(patient)).append('\n');
     }
     JsonNode errors =
-        MAPPER.readTree(sendAdminRequest(cluster, "POST", "import", lines.toString())).path("errors");
+        MAPPER
+            .readTree(sendAdminRequest(cluster, "POST", "import", lines.toString()))
+            .path("errors");
     if (!errors.isEmpty()) {
       throw new IOException("the import of the demo's patients failed: " + errors);
     }

@@ -11,7 +11,9 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Random;
 
-/** Creates the demo's synthetic patients. Each has a chart, its next appointment, and visit notes. */
+/**
+ * Creates the demo's synthetic patients. Each has a chart, its next appointment, and visit notes.
+ */
 final class DemoPatients {
   /** The route of the tablets' users. */
   static final int OWN_ROUTE = 1;
@@ -22,14 +24,19 @@ final class DemoPatients {
   private static final int DAYS_BETWEEN_VISITS = 3;
 
   private static final List<String> GIVEN_NAMES =
-      splitList("Ada,Amir,Bea,Chen,Dara,Emil,Farah,Gil,Hana,Ivo,Jun,Kofi,Lena,Mateo,Nia,Omar,Pia,Quinn,Rosa,Sami,Tess,Uma,Vera,Wen,Ximena,Yuri,Zoe");
+      splitList(
+          "Ada,Amir,Bea,Chen,Dara,Emil,Farah,Gil,Hana,Ivo,Jun,Kofi,Lena,Mateo,Nia,Omar,Pia,Quinn,Rosa,Sami,Tess,Uma,Vera,Wen,Ximena,Yuri,Zoe");
   private static final List<String> NAME_STARTS =
-      splitList("Alder,Birch,Cedar,Dun,Elm,Fern,Glen,Hazel,Iron,Kings,Lark,Marsh,North,Oak,Pine,Reed,Stone,Thorn,Wil,Yar");
-  private static final List<String> NAME_ENDS = splitList("brook,by,dale,field,ford,gate,ham,ley,more,ton,well,wood");
+      splitList(
+          "Alder,Birch,Cedar,Dun,Elm,Fern,Glen,Hazel,Iron,Kings,Lark,Marsh,North,Oak,Pine,Reed,Stone,Thorn,Wil,Yar");
+  private static final List<String> NAME_ENDS =
+      splitList("brook,by,dale,field,ford,gate,ham,ley,more,ton,well,wood");
   private static final List<String> CONDITIONS =
-      splitList("Wound care,Heart failure,Type 2 diabetes,Hip replacement,COPD,Stroke recovery,Dementia,Hypertension");
+      splitList(
+          "Wound care,Heart failure,Type 2 diabetes,Hip replacement,COPD,Stroke recovery,Dementia,Hypertension");
   private static final List<String> OBSERVATIONS =
-      splitList("Slept well.,Appetite is good.,Medication reviewed.,No falls since the last visit.,Skin is intact.,Walked to the kitchen unaided.,Family was present.,Reports mild dizziness.,Fluid intake is low.,Exercises practiced.");
+      splitList(
+          "Slept well.,Appetite is good.,Medication reviewed.,No falls since the last visit.,Skin is intact.,Walked to the kitchen unaided.,Family was present.,Reports mild dizziness.,Fluid intake is low.,Exercises practiced.");
 
   /** A line of an import. */
   record Patient(String patient, List<String> teams, List<PatientRecord> records) {}
@@ -48,27 +55,36 @@ final class DemoPatients {
 
   DemoPatients(LocalDate date) {
     this.date = date;
-    addExample("Alma Example", "Wound care", "Dressing changed. Mild redness at the lower edge.", "north");
-    addExample("Boris Sample", "Heart failure", "Weight stable. No swelling at the ankles.", "north");
-    addExample("Cora Mock", "Type 2 diabetes", "Glucose 128 mg/dL before breakfast.", "north", "south");
-    addExample("Dev Fixture", "Hip replacement", "Walked 40 m with a frame. Pain 3 of 10.", "south");
+    addExample(
+        "Alma Example", "Wound care", "Dressing changed. Mild redness at the lower edge.", "north");
+    addExample(
+        "Boris Sample", "Heart failure", "Weight stable. No swelling at the ankles.", "north");
+    addExample(
+        "Cora Mock", "Type 2 diabetes", "Glucose 128 mg/dL before breakfast.", "north", "south");
+    addExample(
+        "Dev Fixture", "Hip replacement", "Walked 40 m with a frame. Pain 3 of 10.", "south");
     addExample("Elsa Stub", "COPD", "Oxygen saturation 94%. Inhaler technique reviewed.", "south");
   }
 
-  /** Returns the patient at {@code index} in {@code team}. The first ones are on the own route today. */
+  /**
+   * Returns the patient at {@code index} in {@code team}. The first ones are on the own route
+   * today.
+   */
   Patient createPatient(String team, int index) {
     String id = "p-" + nextNumber++;
     boolean isScheduled = index < OWN_PATIENTS_PER_TEAM;
     int route = isScheduled ? OWN_ROUTE : OWN_ROUTE + 1 + index / PATIENTS_PER_ROUTE;
     List<PatientRecord> records = new ArrayList<>();
-    String name = pickElement(GIVEN_NAMES) + " " + pickElement(NAME_STARTS) + pickElement(NAME_ENDS);
+    String name =
+        pickElement(GIVEN_NAMES) + " " + pickElement(NAME_STARTS) + pickElement(NAME_ENDS);
     records.add(createChart(name, pickElement(CONDITIONS)));
     if (isScheduled) {
       scheduledPatients.add(id);
       records.add(createAppointment(route, date, LocalTime.of(12, 30).plusMinutes(45L * index)));
     } else {
       LocalTime time = LocalTime.of(8, 0).plusMinutes(15L * random.nextInt(36));
-      records.add(createAppointment(route, date.plusDays(random.nextInt(DAYS_BETWEEN_VISITS)), time));
+      records.add(
+          createAppointment(route, date.plusDays(random.nextInt(DAYS_BETWEEN_VISITS)), time));
     }
     for (int number = 1; number <= NOTES_PER_PATIENT; number++) {
       String text =
@@ -95,7 +111,10 @@ final class DemoPatients {
         new Patient(
             id,
             List.of(teams),
-            List.of(createChart(name, condition), createAppointment(OWN_ROUTE, date, time), createNote(1, note, author))));
+            List.of(
+                createChart(name, condition),
+                createAppointment(OWN_ROUTE, date, time),
+                createNote(1, note, author))));
   }
 
   /** An index has no collation, so the chart has the lowercase keys of a search. */
@@ -103,7 +122,15 @@ final class DemoPatients {
     String key = name.toLowerCase(Locale.ROOT);
     return new PatientRecord(
         "chart",
-        Map.of("name", name, "condition", condition, "nameKey", key, "familyNameKey", key.substring(key.indexOf(' ') + 1)));
+        Map.of(
+            "name",
+            name,
+            "condition",
+            condition,
+            "nameKey",
+            key,
+            "familyNameKey",
+            key.substring(key.indexOf(' ') + 1)));
   }
 
   private static PatientRecord createAppointment(int route, LocalDate day, LocalTime time) {
