@@ -24,7 +24,7 @@ public final class ClassQueues {
   private static final long MAX_CHARGE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   private final List<Queue<Runnable>> queues = new ArrayList<>();
-  private final int coreCount;
+  private final double coreCount;
 
   /** For each class, when its share will have paid for its tasks. */
   private final long[] dueNanos = new long[CLASSES.length];
@@ -33,7 +33,7 @@ public final class ClassQueues {
   public record Selection(Runnable task, WorkClass workClass, boolean isGuaranteed) {}
 
   /** The shares are those of {@code coreCount} cores, from {@code nowNanos} on. */
-  public ClassQueues(int coreCount, long nowNanos) {
+  public ClassQueues(double coreCount, long nowNanos) {
     this.coreCount = coreCount;
     Arrays.fill(dueNanos, nowNanos);
     while (queues.size() < CLASSES.length) {
@@ -99,9 +99,10 @@ public final class ClassQueues {
       dueNanos[index] =
           startNanos
               + Math.max(dueNanos[index] - startNanos, -MAX_CREDIT_NANOS)
-              + Math.min(nanos, MAX_CHARGE_NANOS)
-                  * 100
-                  / ((long) selection.workClass.sharePercent * coreCount);
+              + (long)
+                  (Math.min(nanos, MAX_CHARGE_NANOS)
+                      * 100
+                      / (selection.workClass.sharePercent * coreCount));
     }
   }
 

@@ -10,7 +10,10 @@ public enum WorkClass {
   /** Messages of peers and other shards, syncs of the log, and entries that a write waits for. */
   CONSENSUS(30),
 
-  /** The start of a call that revokes, suspends or purges. Its later steps are messages. */
+  /**
+   * The start of a call that revokes, suspends or purges, whose later steps are messages, and the
+   * metrics and pages with which operators watch a node.
+   */
   REMOVAL(5),
 
   /** Live writes, polls, other short requests, and the later steps of admitted bulk writes. */

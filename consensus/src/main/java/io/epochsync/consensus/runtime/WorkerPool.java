@@ -5,6 +5,7 @@ import java.lang.management.ThreadMXBean;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.RejectedExecutionException;
@@ -19,7 +20,8 @@ import org.slf4j.LoggerFactory;
  * The threads for all jobs that compute or read the store. They have the priority of the event
  * loops, so no other program starves them, and the pool itself keeps bulk jobs from taking the
  * loops' cores: pages and background jobs get their guaranteed shares and the {@link SpareCores}.
- * Bulk jobs never occupy every thread. Thread-safe.
+ * Bulk jobs never occupy every thread, and a hung disk leaves one for the class {@code REMOVAL},
+ * which does not read the store. Thread-safe.
  */
 public final class WorkerPool implements Workers {
   private static final Logger LOGGER = LoggerFactory.getLogger(WorkerPool.class);
@@ -30,6 +32,9 @@ public final class WorkerPool implements Workers {
 
   /** The jobs of a class that may run on its share at once, because one can wait for the disk. */
   private static final int CORES_PER_GUARANTEED_JOB = 2;
+
+  /** The shares are of this part of the cores, because the loops and the kernel need the rest. */
+  private static final double GUARANTEED_CORE_FRACTION = 0.5;
 
   private final int coreCount;
   private final ClassQueues queues;
@@ -46,10 +51,10 @@ public final class WorkerPool implements Workers {
   /** Starts the threads for {@code coreCount} cores. */
   public WorkerPool(int coreCount, ThreadFactory threadFactory) {
     this.coreCount = coreCount;
-    queues = new ClassQueues(coreCount, System.nanoTime());
+    queues = new ClassQueues(GUARANTEED_CORE_FRACTION * coreCount, System.nanoTime());
     spareCores = new SpareCores(coreCount, System.nanoTime());
     // Bulk writes and other bulk jobs can each take coreCount threads.
-    while (threads.size() <= 2 * coreCount) {
+    while (threads.size() < 2 * coreCount + 2) {
       threads.add(threadFactory.newThread(() -> new Worker().runJobs()));
     }
     threads.forEach(Thread::start);
@@ -115,10 +120,13 @@ public final class WorkerPool implements Workers {
   }
 
   private boolean hasThread(WorkClass workClass) {
+    int otherCount = Arrays.stream(runningCounts).sum() - getRunningCount(WorkClass.REMOVAL);
+    boolean isUnreserved = otherCount < threads.size() - 1;
     return switch (workClass) {
-      case CONSENSUS, REMOVAL, LIVE -> true;
-      case BULK_PUSH -> getRunningCount(workClass) < coreCount;
-      case BULK_PULL, RESYNC, BACKGROUND -> countYieldingJobs() < coreCount;
+      case REMOVAL -> getRunningCount(workClass) < coreCount;
+      case CONSENSUS, LIVE -> isUnreserved;
+      case BULK_PUSH -> isUnreserved && getRunningCount(workClass) < coreCount;
+      case BULK_PULL, RESYNC, BACKGROUND -> isUnreserved && countYieldingJobs() < coreCount;
     };
   }
 
@@ -129,9 +137,9 @@ public final class WorkerPool implements Workers {
 
   /** Admission limits the bulk writes, whose jobs hold its window while they wait. */
   private boolean mayUseSpareTime(WorkClass workClass, long nowNanos) {
-    return workClass.compareTo(WorkClass.BULK_PUSH) <= 0
-        ? hasThread(workClass)
-        : countYieldingJobs() < spareCores.getCount(nowNanos);
+    return hasThread(workClass)
+        && (workClass.compareTo(WorkClass.BULK_PUSH) <= 0
+            || countYieldingJobs() < spareCores.getCount(nowNanos));
   }
 
   private ClassQueues.@Nullable Selection takeJob() {

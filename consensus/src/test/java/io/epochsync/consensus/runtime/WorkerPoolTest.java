@@ -38,6 +38,17 @@ final class WorkerPoolTest {
   }
 
   @Test
+  void removalJobRunsWhileEveryReadOfTheStoreHangs() {
+    for (int count = 0; count < 10; count++) {
+      pool.execute(WorkClass.CONSENSUS, release::join);
+      pool.execute(WorkClass.LIVE, release::join);
+    }
+    assertThat(
+            CompletableFuture.supplyAsync(() -> true, pool.getExecutor(WorkClass.REMOVAL)).join())
+        .isTrue();
+  }
+
+  @Test
   void waitingJobsStartByClass() {
     List<WorkClass> expected = List.of(WorkClass.BULK_PULL, WorkClass.RESYNC, WorkClass.BACKGROUND);
     List<WorkClass> actual = new CopyOnWriteArrayList<>();

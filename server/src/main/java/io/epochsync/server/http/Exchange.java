@@ -370,7 +370,7 @@ final class Exchange {
               options.contains(Route.Option.IS_REMOVAL) ? WorkClass.REMOVAL : WorkClass.BULK_PUSH);
     }
     return options.contains(Route.Option.RUNS_ON_WORKER)
-        ? server.workers().getExecutor(WorkClass.LIVE)
+        ? server.workers().getExecutor(WorkClass.REMOVAL)
         : Runnable::run;
   }
 

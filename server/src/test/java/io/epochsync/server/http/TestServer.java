@@ -130,7 +130,7 @@ final class TestServer implements AutoCloseable {
     return requireNonNull(channels.poll(Conditions.TIMEOUT.toSeconds(), TimeUnit.SECONDS));
   }
 
-  /** Occupies all three workers until the returned future is completed. */
+  /** Occupies the three workers for pages until the returned future is completed. */
   CompletableFuture<Boolean> blockWorker() {
     CompletableFuture<Boolean> release = new CompletableFuture<>();
     for (int count = 0; count < 3; count++) {

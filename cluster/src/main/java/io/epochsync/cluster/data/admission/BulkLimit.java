@@ -18,10 +18,10 @@ final class BulkLimit {
   static final long BACKLOG_BYTES = 320 << 10;
 
   /**
-   * The target for the median latency of live pushes. Batching alone takes a busy node half of it,
-   * and with a target below that, cores are idle while pushes wait.
+   * The target for the median latency of live pushes. Batching alone takes a busy node over half of
+   * it, and with a target below that, cores are idle while pushes wait.
    */
-  private static final long TARGET_DELAY_MILLIS = 100;
+  private static final long TARGET_DELAY_MILLIS = 75;
 
   /** A backlog is long if it waits for longer, which is less than half of a push's timeout. */
   static final long TARGET_WAIT_MILLIS = 8_000;

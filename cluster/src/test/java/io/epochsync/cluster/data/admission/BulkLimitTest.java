@@ -25,7 +25,7 @@ final class BulkLimitTest {
   void limitSettlesWhereLivePushesBecomeSlow() {
     for (int step = 0; step < 100; step++) {
       nowMillis += STEP_MILLIS;
-      limit.recordLivePush(nowMillis, limit.getBytes() > 200_000 ? 110 : 90);
+      limit.recordLivePush(nowMillis, limit.getBytes() > 200_000 ? 80 : 70);
       limit.adjustLimit(nowMillis, 500, 500);
     }
     assertThat(limit.getBytes()).isBetween(150_000L, 260_000L);
@@ -33,7 +33,7 @@ final class BulkLimitTest {
 
   /** The last column is the limit above which live pushes exceed their target. */
   @ParameterizedTest
-  @CsvSource({"2, 490000", "30, 350000", "60, 600000"})
+  @CsvSource({"2, 365000", "20, 275000", "60, 600000"})
   void latencyTargetFollowsTheFastestCommit(long baseMillis, long expectedBytes) {
     settleLimit(baseMillis, 100);
 
@@ -65,14 +65,14 @@ final class BulkLimitTest {
   /** At the minimum limit, this backlog would take 96 s. */
   @Test
   void backlogDrainsAlthoughEveryCommitIsSlow() {
-    assertThat(drainBacklog(30 << 20, _ -> 101)).isLessThan(12_000);
+    assertThat(drainBacklog(30 << 20, _ -> 100)).isLessThan(11_000);
   }
 
   @Test
   void longBacklogKeepsItsShareWhileLiveWritesAreVerySlow() {
     for (int step = 0; step < 60; step++) {
       nowMillis += STEP_MILLIS;
-      limit.recordLivePush(nowMillis, step < 30 ? 100 : 400);
+      limit.recordLivePush(nowMillis, step < 30 ? 70 : 400);
       limit.adjustLimit(nowMillis, 0, 20_000);
       if (step == 29) {
         assertThat(limit.getBytes()).isEqualTo(BulkLimit.MAX_BYTES);
