@@ -58,6 +58,21 @@ it('stores no text, and a readable format version that release 0.4.0 refuses', a
   ]);
 });
 
+it('encrypts the bytes of a pending attachment', async (context) => {
+  const path = await createStore(context);
+  const bytes = new TextEncoder().encode('secret pixels '.repeat(30_000));
+  const writer = await openStoreClient(context, path, { encryptionKey });
+  const key = await writer.write({
+    patient: 'p1',
+    attachments: [{ record: 'photo', mediaType: 'image/png', bytes }],
+  });
+  await writer.close();
+
+  assert.equal(hasText(path, 'secret pixels'), false);
+  const reader = await openStoreClient(context, path, { encryptionKey });
+  assert.deepEqual(await reader.readUpload(key, 'photo'), bytes);
+});
+
 it('changes no file for a wrong or a missing key', async (context) => {
   const path = await createStore(context);
   const readFiles = () => listFiles(path).map((file) => readFileSync(file));

@@ -54,6 +54,22 @@ final class EncryptedStoreTest {
   }
 
   @Test
+  void encryptsPendingAttachment() throws IOException {
+    byte[] bytes = "secret pixels ".repeat(30_000).getBytes(StandardCharsets.UTF_8);
+    try (OfflineClient client = openClient()) {
+      client.queue.enqueue(
+          Edit.of("p1", createNote("photo", "wound"))
+              .withAttachment(new Attachment("photo", "image/png", bytes)));
+    }
+
+    assertThat(readFiles().toString()).doesNotContain("secret pixels", "photo");
+    try (OfflineClient client = openClient()) {
+      PendingUploads uploads = new PendingUploads(client.context);
+      assertThat(uploads.readBytes(uploads.listUploads().get(0))).isEqualTo(bytes);
+    }
+  }
+
+  @Test
   void keepsQueueAfterWrongAndMissingKey() throws IOException {
     Map<String, String> expectedFiles = readFiles();
 
