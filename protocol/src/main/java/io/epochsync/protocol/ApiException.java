@@ -45,7 +45,9 @@ public final class ApiException extends RuntimeException {
     return code;
   }
 
-  /** Returns the base URLs to use after {@link ErrorCode#WRONG_NODE}. */
+  /**
+   * Returns the base URLs to use after {@link ErrorCode#WRONG_NODE}, or after a slow node's 503.
+   */
   public List<String> getReplicas() {
     return replicas;
   }

@@ -1,5 +1,6 @@
 package io.epochsync.server;
 
+import io.epochsync.cluster.runtime.CpuUsage;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -7,43 +8,76 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Measures the time in which the state and HTTP threads run or wait for a core, as a share of the
- * process's cores. Background threads do not count, because they use whatever is left. The result
- * stays 0 without Linux's scheduler statistics. One thread at a time records samples, and any
- * thread may read the result.
+ * Measures a node's {@link CpuUsage}. Its pressure counts only the state and HTTP threads, because
+ * background threads use whatever is left. The usage stays unknown without Linux's scheduler
+ * statistics. One thread records ticks, and any thread may read the result.
  */
 final class CpuPressureSampler {
   private static final Logger LOGGER = LoggerFactory.getLogger(CpuPressureSampler.class);
+
+  /** How often {@link #recordTick} must be called. */
+  static final long TICK_MILLIS = 20;
+
+  /** A tick that is later than this shows a pause of the process. */
+  private static final long MAX_TICK_NANOS = (TICK_MILLIS + 5) * 1_000_000;
+
+  private static final long SAMPLE_INTERVAL_NANOS = 450_000_000;
   private static final int SAMPLES_PER_THREAD_LISTING = 20;
 
-  private record Sample(long timeNanos, long runnableNanos, long totalTicks, long stolenTicks) {}
+  /** The share of its cores from which a process's runnable threads saturate them. */
+  private static final double MIN_SATURATION = 0.8;
+
+  private record Sample(
+      long timeNanos,
+      long runNanos,
+      long waitNanos,
+      long processNanos,
+      long pausedNanos,
+      long totalTicks,
+      long stolenTicks) {}
 
   private final SchedulerStatistics statistics;
   private final IntSupplier coreCount;
+  private final LongSupplier processNanos;
   private List<String> threadIds = List.of();
   private @Nullable Sample previous;
   private long sampleCount;
-  private volatile int pressurePermille;
+  private long lastTickNanos;
+  private long nextSampleNanos = Long.MIN_VALUE;
+  private long pausedNanos;
+  private volatile CpuUsage usage = CpuUsage.UNKNOWN;
 
-  CpuPressureSampler(Path procDirectory, IntSupplier coreCount) {
+  /** {@code processNanos} returns the CPU time of all threads. */
+  CpuPressureSampler(Path procDirectory, IntSupplier coreCount, LongSupplier processNanos) {
     statistics = new SchedulerStatistics(procDirectory);
     this.coreCount = coreCount;
+    this.processNanos = processNanos;
   }
 
-  int getPressurePermille() {
-    return pressurePermille;
+  CpuUsage getUsage() {
+    return usage;
   }
 
-  void recordSample(long nowNanos) {
+  void recordTick(long nowNanos) {
+    pausedNanos += Math.max(0, nowNanos - lastTickNanos - MAX_TICK_NANOS);
+    lastTickNanos = nowNanos;
+    if (nowNanos >= nextSampleNanos) {
+      nextSampleNanos = nowNanos + SAMPLE_INTERVAL_NANOS;
+      recordSample(nowNanos);
+    }
+  }
+
+  private void recordSample(long nowNanos) {
     try {
       Sample last = readSample(nowNanos);
       if (previous != null) {
-        pressurePermille = computePermille(previous, last);
+        usage = computeUsage(previous, last);
       }
       previous = last;
       if (sampleCount++ % SAMPLES_PER_THREAD_LISTING == 0) {
@@ -58,24 +92,46 @@ final class CpuPressureSampler {
     }
   }
 
-  private int computePermille(Sample first, Sample last) {
+  private CpuUsage computeUsage(Sample first, Sample last) {
+    double elapsedNanos = last.timeNanos - first.timeNanos;
     double stolenFraction =
         (last.stolenTicks - first.stolenTicks) / (last.totalTicks - first.totalTicks + 1.0);
-    double capacityNanos =
-        (last.timeNanos - first.timeNanos) * coreCount.getAsInt() * (1 - stolenFraction);
-    return (int) Math.round(1_000 * (last.runnableNanos - first.runnableNanos) / capacityNanos);
+    double pausedFraction = (last.pausedNanos - first.pausedNanos) / elapsedNanos;
+    double capacityNanos = elapsedNanos * coreCount.getAsInt() * (1 - stolenFraction);
+    double waitNanos = last.waitNanos - first.waitNanos;
+    double usedNanos = last.processNanos - first.processNanos + 1.0;
+    double saturation =
+        Math.min(1, (usedNanos + waitNanos) / (capacityNanos * (1 - pausedFraction)));
+    return new CpuUsage(
+        toPermille((last.runNanos - first.runNanos + waitNanos) / capacityNanos),
+        toPermille(usedNanos / elapsedNanos / saturation),
+        saturation >= MIN_SATURATION,
+        toPermille(pausedFraction));
+  }
+
+  private static int toPermille(double fraction) {
+    return Math.clamp(Math.round(1_000 * fraction), 0, Integer.MAX_VALUE);
   }
 
   private Sample readSample(long nowNanos) throws IOException {
-    long runnableNanos = 0;
+    long runNanos = 0;
+    long waitNanos = 0;
     for (String threadId : threadIds) {
       SchedulerStatistics.ThreadTimes times = statistics.readTimes(threadId);
-      runnableNanos += times.runNanos() + times.waitNanos();
+      runNanos += times.runNanos();
+      waitNanos += times.waitNanos();
     }
     long[] ticks =
         Objects.requireNonNull(statistics.readCoreTicks().get(SchedulerStatistics.MACHINE));
     // The last mode is the time that the hypervisor took.
-    return new Sample(nowNanos, runnableNanos, Arrays.stream(ticks).sum(), ticks[ticks.length - 1]);
+    return new Sample(
+        nowNanos,
+        runNanos,
+        waitNanos,
+        processNanos.getAsLong(),
+        pausedNanos,
+        Arrays.stream(ticks).sum(),
+        ticks[ticks.length - 1]);
   }
 
   private List<String> listRequestThreads() throws IOException {

@@ -6,6 +6,7 @@ import io.epochsync.cluster.control.StartupCheck;
 import io.epochsync.cluster.data.DataPlanes;
 import io.epochsync.cluster.data.admission.DataPlaneConfig;
 import io.epochsync.cluster.runtime.ClusterNodeConfig;
+import io.epochsync.cluster.runtime.CpuUsage;
 import io.epochsync.cluster.runtime.MemoryPool;
 import io.epochsync.cluster.runtime.NodeRuntime;
 import io.epochsync.cluster.runtime.Readiness;
@@ -77,7 +78,10 @@ public final class Node implements AutoCloseable {
   private final MemoryPool memory;
   private final Consumer<Throwable> haltHandler;
   private final CpuPressureSampler pressure =
-      new CpuPressureSampler(Path.of("/proc"), Runtime.getRuntime()::availableProcessors);
+      new CpuPressureSampler(
+          Path.of("/proc"),
+          Runtime.getRuntime()::availableProcessors,
+          ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class)::getProcessCpuTime);
   private volatile Supplier<Readiness> readiness = () -> Readiness.createWaiting("the node starts");
   private volatile boolean isWarmUpPending;
 
@@ -121,9 +125,9 @@ public final class Node implements AutoCloseable {
     return readiness.get().isReady();
   }
 
-  /** See {@link NodeRuntime#cpuPressurePermille}. */
+  /** See {@link CpuUsage#pressurePermille}. */
   public int getCpuPressurePermille() {
-    return pressure.getPressurePermille();
+    return pressure.getUsage().pressurePermille();
   }
 
   public MemoryPool getMemoryPool() {
@@ -302,11 +306,20 @@ public final class Node implements AutoCloseable {
             tls,
             NodeRuntime.RELEASE_LEVELS);
     addResource(network).loadProcesses(disk);
-    schedulePeriodically(() -> pressure.recordSample(System.nanoTime()));
-    Gauge.builder("epochsync.cpu.pressure", () -> pressure.getPressurePermille() / 1e3)
+    // The other checks can block, which would count as a pause of the process.
+    ScheduledExecutorService cpuExecutor =
+        Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("cpu-sampler", true));
+    addResource(cpuExecutor::shutdownNow);
+    var _ =
+        cpuExecutor.scheduleWithFixedDelay(
+            () -> pressure.recordTick(System.nanoTime()),
+            0,
+            CpuPressureSampler.TICK_MILLIS,
+            TimeUnit.MILLISECONDS);
+    Gauge.builder("epochsync.cpu.pressure", () -> pressure.getUsage().pressurePermille() / 1e3)
         .register(registry);
     return new NodeRuntime(
-        loops, disk, network, stores, NodeRuntime.RELEASE_LEVELS, pressure::getPressurePermille);
+        loops, disk, network, stores, NodeRuntime.RELEASE_LEVELS, pressure::getUsage);
   }
 
   private void startHttpServer(

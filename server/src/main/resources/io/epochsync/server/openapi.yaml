@@ -2046,7 +2046,7 @@ components:
         partitions: {type: array, items: {$ref: "#/components/schemas/RaftGroup"}}
     Node:
       type: object
-      required: [id, peerAddress, clientUrl, zone, mode, health, replicaCount, leaderCount, loadPerSecond, version, minFeatureLevel, maxFeatureLevel]
+      required: [id, peerAddress, clientUrl, zone, mode, health, replicaCount, leaderCount, loadPerSecond, version, minFeatureLevel, maxFeatureLevel, requestMillis, cpuPressurePercent, history]
       properties:
         id: {type: integer}
         peerAddress: {type: string}
@@ -2060,6 +2060,18 @@ components:
         version: {type: string, description: Empty if the node has not reported.}
         minFeatureLevel: {type: integer, description: 0 if the node has not reported.}
         maxFeatureLevel: {type: integer}
+        requestMillis: {type: integer, format: int64, description: "The median latency of the node's latest live pushes, or 0."}
+        cpuPressurePercent: {type: integer, description: "The time in which its request threads ran or waited for a core, as a share of its cores."}
+        slowReason: {type: [string, "null"], description: Why the controller has judged the node slow.}
+        history:
+          type: array
+          description: The highest values of each 5 s in the last 5 minutes, oldest first.
+          items:
+            type: object
+            required: [requestMillis, cpuPressurePercent]
+            properties:
+              requestMillis: {type: integer, format: int64}
+              cpuPressurePercent: {type: integer}
     RaftGroup:
       type: object
       required: [id, leader, teamCount, replicas]

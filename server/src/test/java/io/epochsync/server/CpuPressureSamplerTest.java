@@ -2,9 +2,11 @@ package io.epochsync.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochsync.cluster.runtime.CpuUsage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -14,39 +16,69 @@ final class CpuPressureSamplerTest {
   @Test
   void countsRunningAndWaitingRequestThreadsAgainstTheCoresThatWereNotStolen(@TempDir Path proc)
       throws IOException {
-    CpuPressureSampler sampler = new CpuPressureSampler(proc, () -> 4);
+    CpuPressureSampler sampler = new CpuPressureSampler(proc, () -> 4, () -> 0);
     writeStatistics(proc, 1, 0);
-    sampler.recordSample(0);
+    sampler.recordTick(0);
     writeStatistics(proc, 2, 0);
-    sampler.recordSample(SECOND_NANOS);
-    assertThat(sampler.getPressurePermille()).isEqualTo(250);
+    sampler.recordTick(SECOND_NANOS);
+    assertThat(sampler.getUsage().pressurePermille()).isEqualTo(250);
 
     writeStatistics(proc, 3, 400_000);
-    sampler.recordSample(2 * SECOND_NANOS);
-    assertThat(sampler.getPressurePermille()).isEqualTo(500);
+    sampler.recordTick(2 * SECOND_NANOS);
+    assertThat(sampler.getUsage().pressurePermille()).isEqualTo(500);
+  }
+
+  @Test
+  void availableCoresAreThoseThatASaturatedProcessGets(@TempDir Path proc) throws IOException {
+    CpuUsage confined = sampleUsage(proc, 1, CpuPressureSampler.TICK_MILLIS);
+    assertThat(confined).isEqualTo(new CpuUsage(1_000, 600, true, 0));
+    assertThat(sampleUsage(proc, 4, CpuPressureSampler.TICK_MILLIS))
+        .isEqualTo(new CpuUsage(250, 2_400, false, 0));
+  }
+
+  @Test
+  void lateTicksArePauses(@TempDir Path proc) throws IOException {
+    assertThat(sampleUsage(proc, 4, 125)).isEqualTo(new CpuUsage(250, 600, true, 800));
+  }
+
+  /** Returns the usage after 0.5 s of a process that has only the request threads. */
+  private static CpuUsage sampleUsage(Path proc, int coreCount, long tickMillis)
+      throws IOException {
+    AtomicLong millis = new AtomicLong();
+    CpuPressureSampler sampler =
+        new CpuPressureSampler(proc, () -> coreCount, () -> 600_000 * millis.get());
+    for (; millis.get() <= 500; millis.addAndGet(tickMillis)) {
+      writeStatistics(proc, millis.get() / 1e3, 0);
+      sampler.recordTick(1_000_000 * millis.get());
+    }
+    return sampler.getUsage();
   }
 
   @Test
   void reportsZeroWithoutStatistics(@TempDir Path proc) {
-    CpuPressureSampler sampler = new CpuPressureSampler(proc, () -> 4);
-    sampler.recordSample(0);
-    sampler.recordSample(SECOND_NANOS);
-    assertThat(sampler.getPressurePermille()).isZero();
+    CpuPressureSampler sampler = new CpuPressureSampler(proc, () -> 4, () -> 0);
+    sampler.recordTick(0);
+    sampler.recordTick(SECOND_NANOS);
+    assertThat(sampler.getUsage().pressurePermille()).isZero();
   }
 
   /** In each second, every thread runs for 0.3 s and waits for 0.2 s. */
-  private static void writeStatistics(Path proc, long seconds, long stolenTicks)
+  private static void writeStatistics(Path proc, double seconds, long stolenTicks)
       throws IOException {
     Files.writeString(
         proc.resolve("stat"),
-        "cpu  " + 400_000 * seconds + " 0 0 0 0 0 0 " + stolenTicks + " 0 0\ncpu0 1 2 3\n");
+        "cpu  "
+            + Math.round(400_000 * seconds)
+            + " 0 0 0 0 0 0 "
+            + stolenTicks
+            + " 0 0\ncpu0 1 2 3\n");
     String[] names = {"state-1-1", "http-2-1", "worker-3-1", "C2 CompilerThre"};
     for (int thread = 0; thread < names.length; thread++) {
       Path directory = Files.createDirectories(proc.resolve("self/task/" + thread));
       Files.writeString(directory.resolve("comm"), names[thread] + "\n");
       Files.writeString(
           directory.resolve("schedstat"),
-          300_000_000 * seconds + " " + 200_000_000 * seconds + " 9\n");
+          Math.round(300_000_000 * seconds) + " " + Math.round(200_000_000 * seconds) + " 9\n");
     }
   }
 }

@@ -1,5 +1,6 @@
 package io.epochsync.simulation;
 
+import io.epochsync.cluster.api.Caller;
 import io.epochsync.cluster.api.RequestDeadline;
 import io.epochsync.consensus.simulated.SimulatedEventLoop;
 import io.epochsync.simulation.cluster.SimulatedCluster;
@@ -58,6 +59,7 @@ final class OverloadInjector {
             RequestDeadline deadline = process.getSyncService().createPushDeadline(() -> false);
             return node.getShardService(shardIndex)
                 .admitBulkPush(
+                    new Caller("overload", "overload", false, Long.MAX_VALUE),
                     null,
                     BODY_BYTES,
                     deadline,

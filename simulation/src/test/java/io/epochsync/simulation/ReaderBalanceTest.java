@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochsync.client.Edit;
 import io.epochsync.cluster.api.SyncService;
+import io.epochsync.cluster.runtime.CpuUsage;
 import io.epochsync.core.model.Author;
 import io.epochsync.protocol.ErrorCode;
 import io.epochsync.protocol.Event;
@@ -153,6 +154,25 @@ final class ReaderBalanceTest {
     assertThat(readers.getFirst().takeEvents())
         .singleElement()
         .isInstanceOf(Event.RemoveTeam.class);
+  }
+
+  @Test
+  void slowNodeReturnsItsWaitingReadersAndRedirectsEachNewOneOnce() {
+    scenario.cluster.getNodes().forEach(this::blockBuilds);
+    scenario.cluster.getNodes().forEach(node -> scenario.overloadNode(node, 60_000));
+    DirectReader.Pull waitingPull = scenario.startPull(readers.get(0), scenario.otherNode);
+    scenario.scheduler.runFor(2_000);
+    assertThat(waitingPull.end()).isNotDone();
+
+    scenario.otherNode.setCpuUsage(new CpuUsage(0, 0, false, 800));
+    scenario.scheduler.runFor(4_000);
+
+    assertThat(waitingPull.end()).isDone();
+    assertThat(findRedirectionTarget(readers.get(0))).isEqualTo(scenario.leader);
+    setBuildsSuspended(scenario.otherNode, false);
+    assertThat(scenario.pullEvents(readers.get(1), scenario.otherNode)).isEmpty();
+    assertThat(findRedirectionTarget(readers.get(1))).isEqualTo(scenario.leader);
+    assertThat(scenario.pullEvents(readers.get(1), scenario.otherNode)).hasSize(CHANGE_COUNT);
   }
 
   /** Fills the page queue of {@code node} with JSON pulls of another team, which never move. */

@@ -39,8 +39,9 @@ final class StatusCommand extends AdminSubcommand implements Callable<Integer> {
             .put("partitionCount", status.path("partitions").size());
     for (String member :
         List.of("replicationFactor", "teamCount", "signingKeyId", "featureLevel", "nodes")) {
-      view.set(member, status.get(member));
+      view.set(member, status.get(member).deepCopy());
     }
+    view.path("nodes").forEach(node -> summarizeHistory((ObjectNode) node));
     List<GroupRow> rows =
         Stream.concat(Stream.of(status.path("controller")), status.path("partitions").valueStream())
             .map(StatusCommand::describeGroup)
@@ -53,6 +54,18 @@ final class StatusCommand extends AdminSubcommand implements Callable<Integer> {
     getOutput().printDocument(status, view);
     printWarnings(status);
     return 0;
+  }
+
+  /** Replaces the samples of {@code node} with their highest latency. */
+  private static void summarizeHistory(ObjectNode node) {
+    node.put(
+        "peakRequestMillis",
+        node.path("history")
+            .valueStream()
+            .mapToLong(sample -> sample.path("requestMillis").asLong())
+            .max()
+            .orElse(0));
+    node.remove("history");
   }
 
   private static String describeState(JsonNode status) {

@@ -87,6 +87,8 @@ public record ClusterStatus(
    * @param version its release, or the empty string if it has not reported
    * @param minFeatureLevel the lowest level that its release supports, or 0 if it has not reported
    * @param maxFeatureLevel the highest such level
+   * @param slowReason null unless the controller has judged the node slow
+   * @param history the highest values of each 5 s in the last 5 minutes, oldest first
    */
   public record Node(
       int id,
@@ -100,7 +102,20 @@ public record ClusterStatus(
       long loadPerSecond,
       String version,
       int minFeatureLevel,
-      int maxFeatureLevel) {}
+      int maxFeatureLevel,
+      long requestMillis,
+      int cpuPressurePercent,
+      @Nullable String slowReason,
+      List<Sample> history) {}
+
+  /**
+   * The performance of a node at one time.
+   *
+   * @param requestMillis the median latency of its live pushes, or 0 if it had none
+   * @param cpuPressurePercent the time in which its request threads ran or waited for a core, as a
+   *     share of its cores
+   */
+  public record Sample(long requestMillis, int cpuPressurePercent) {}
 
   /**
    * One Raft group.

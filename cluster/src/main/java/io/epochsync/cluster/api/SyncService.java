@@ -70,9 +70,11 @@ public interface SyncService {
    * copy while it waits. {@code parse} gets the deadline for {@link #push}, which keeps the
    * position in the queue.
    *
-   * @param team probably that of the first mutation. It only affects scheduling.
+   * @param team probably that of the first mutation. It only affects scheduling, and whether a slow
+   *     node refuses the push.
    */
   <T> CompletableFuture<T> admitBulkPush(
+      Caller caller,
       @Nullable String team,
       int bodyBytes,
       RequestDeadline deadline,

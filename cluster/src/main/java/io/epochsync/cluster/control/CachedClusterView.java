@@ -55,6 +55,7 @@ final class CachedClusterView implements ClusterView {
   private final int[] leaderHints;
   private final @Nullable Route[] routes;
   private List<Integer> nodes = List.of();
+  private List<Integer> slowNodes = List.of();
   private long nodesTopologyVersion = -1;
 
   CachedClusterView(
@@ -88,13 +89,22 @@ final class CachedClusterView implements ClusterView {
     routes = new Route[leaderHints.length];
   }
 
-  void updateLeaderHints(List<HintUpdate.Leader> leaders) {
-    leaders.forEach(leader -> leaderHints[leader.partition()] = leader.node());
+  void applyHints(HintUpdate hints) {
+    hints.leaders().forEach(leader -> leaderHints[leader.partition()] = leader.node());
+    if (!slowNodes.equals(hints.slowNodes())) {
+      slowNodes = hints.slowNodes();
+      Arrays.fill(routes, null);
+    }
   }
 
   @Override
   public int getLocalNode() {
     return localNode;
+  }
+
+  @Override
+  public boolean isSlow(int node) {
+    return slowNodes.contains(node);
   }
 
   @Override
@@ -200,11 +210,10 @@ final class CachedClusterView implements ClusterView {
               leader,
               placement.getHostedNodes().stream()
                   .sorted(
-                      Comparator.comparingInt(
-                          node ->
-                              node == leader
-                                  ? -1
-                                  : Succession.getRank(partition, placement.voters(), node)))
+                      Comparator.comparing((Integer node) -> node != leader)
+                          .thenComparing(this::isSlow)
+                          .thenComparingInt(
+                              node -> Succession.getRank(partition, placement.voters(), node)))
                   .toList());
       routes[partition] = route;
     }

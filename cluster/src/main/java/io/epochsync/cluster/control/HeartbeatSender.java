@@ -87,7 +87,7 @@ final class HeartbeatSender {
         node.shards()
             .createReports()
             .thenCombine(
-                node.shards().queryAll(JoinedShard::getLoad, JoinedShard.ShardLoad::combineWith),
+                node.shards().queryAll(JoinedShard::takeLoad, JoinedShard.ShardLoad::combineWith),
                 (replicas, load) ->
                     new NodeReport(
                         NodeDescriptor.fromConfig(config),
@@ -97,7 +97,8 @@ final class HeartbeatSender {
                         load.isBulk(),
                         durableVersion,
                         node.pressureMeter()
-                            .measurePressure(load.counter(), loop.getMonotonicMillis()),
+                            .measurePressure(
+                                load, node.links().listRoundTrips(), loop.getMonotonicMillis()),
                         penalty,
                         new NodeFaults(
                             load.hasDiskShortage(),

@@ -84,7 +84,10 @@ public final class JoinedNode {
                 controller,
                 context.discovery(),
                 shards,
-                new PressureMeter(context.runtime().cpuPressurePermille(), mainHost::getLogStatus),
+                new PressureMeter(
+                    context.runtime().cpuUsage(),
+                    mainHost::getLogStatus,
+                    loop.getMonotonicMillis()),
                 new LinkMonitor(loop, mainHost.getRpc(), cache),
                 markers));
   }

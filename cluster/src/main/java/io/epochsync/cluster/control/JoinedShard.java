@@ -18,6 +18,7 @@ import io.epochsync.core.store.StoreProvider;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /** The replicas and the data plane of one shard. Owned by the shard's loop. */
 final class JoinedShard {
@@ -31,6 +32,7 @@ final class JoinedShard {
 
   record ShardLoad(
       long counter,
+      List<Long> requestLatencies,
       boolean isBulk,
       boolean hasDiskShortage,
       boolean isDiskFull,
@@ -38,6 +40,7 @@ final class JoinedShard {
     ShardLoad combineWith(ShardLoad other) {
       return new ShardLoad(
           counter + other.counter,
+          Stream.concat(requestLatencies.stream(), other.requestLatencies.stream()).toList(),
           isBulk || other.isBulk,
           hasDiskShortage || other.hasDiskShortage,
           isDiskFull || other.isDiskFull,
@@ -110,9 +113,10 @@ final class JoinedShard {
         : reports;
   }
 
-  ShardLoad getLoad() {
+  ShardLoad takeLoad() {
     return new ShardLoad(
         replicas.sumLoadCounters(),
+        dataPlane.takeRequestLatencies(),
         dataPlane.hasBulkLoad(),
         dataPlane.hasDiskShortage(),
         host.getLogStatus().isDiskFull(),
@@ -123,7 +127,7 @@ final class JoinedShard {
    * Applies the controller's {@code response} to {@code report}, as far as it concerns this shard.
    */
   void applyHeartbeatResponse(NodeReport report, HeartbeatResponse response) {
-    view.updateLeaderHints(response.hints().leaders());
+    view.applyHints(response.hints());
     dataPlane.updateCapacities(response.hints().capacities());
     replicas.acknowledgeReports(report.replicas());
     response.transfers().forEach(replicas::transferLeadership);

@@ -1,6 +1,7 @@
 package io.epochsync.cluster.control;
 
 import io.epochsync.cluster.api.ClusterStatus;
+import io.epochsync.cluster.control.state.NodePressure;
 import io.epochsync.cluster.control.state.StateCache;
 import io.epochsync.cluster.runtime.RpcTypes;
 import io.epochsync.consensus.PeerRpc;
@@ -14,8 +15,9 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
- * Probes the nodes that share a group with this one. Two followers exchange no message, so nothing
- * else shows that they could not elect a leader. Runs on the main shard's loop.
+ * Probes the nodes that share a group with this one, and times their answers. Two followers
+ * exchange no message, so nothing else shows that they could not elect a leader. Runs on the main
+ * shard's loop.
  */
 final class LinkMonitor {
   private static final long PROBE_INTERVAL_MILLIS = 1_000;
@@ -29,10 +31,15 @@ final class LinkMonitor {
   /** The consecutive failures of each node whose last probe has failed. */
   private final Map<Integer, FailedProbes> failuresByNode = new TreeMap<>();
 
+  /** The previous and the latest round trip to each node whose last probe has succeeded. */
+  private final Map<Integer, RoundTrips> roundTripsByNode = new TreeMap<>();
+
   private long responseMillis;
   private long nextProbeMillis = Long.MIN_VALUE;
 
   private record FailedProbes(int count, long firstMillis) {}
+
+  private record RoundTrips(long previousMillis, long latestMillis) {}
 
   LinkMonitor(EventLoop loop, PeerRpc rpc, StateCache cache) {
     this.loop = loop;
@@ -50,6 +57,17 @@ final class LinkMonitor {
                 entry.getValue().count() >= MIN_FAILURE_COUNT
                     && entry.getValue().firstMillis() <= limitMillis)
         .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  /** Returns the shorter of two round trips, because a busy thread at either end delays some. */
+  List<NodePressure.RoundTrip> listRoundTrips() {
+    return roundTripsByNode.entrySet().stream()
+        .map(
+            entry ->
+                new NodePressure.RoundTrip(
+                    entry.getKey(),
+                    Math.min(entry.getValue().previousMillis, entry.getValue().latestMillis)))
         .toList();
   }
 
@@ -74,6 +92,8 @@ final class LinkMonitor {
         .filter(placement -> placement.findMember(cache.getLocalNode()) != null)
         .forEach(placement -> peers.addAll(placement.getHostedNodes()));
     peers.remove(cache.getLocalNode());
+    roundTripsByNode.keySet().retainAll(peers);
+    long sentMillis = loop.getMonotonicMillis();
     if (peers.isEmpty()) {
       responseMillis = loop.getMonotonicMillis();
     }
@@ -89,12 +109,17 @@ final class LinkMonitor {
           _ -> {
             failuresByNode.remove(peer);
             responseMillis = loop.getMonotonicMillis();
+            roundTripsByNode.merge(
+                peer,
+                new RoundTrips(0, responseMillis - sentMillis),
+                (previous, next) -> new RoundTrips(previous.latestMillis, next.latestMillis));
           },
           _ -> recordFailure(peer));
     }
   }
 
   private void recordFailure(int peer) {
+    roundTripsByNode.remove(peer);
     failuresByNode.merge(
         peer,
         new FailedProbes(1, loop.getMonotonicMillis()),

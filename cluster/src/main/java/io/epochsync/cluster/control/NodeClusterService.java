@@ -48,7 +48,10 @@ record NodeClusterService(
                 .thenApply(
                     status ->
                         new StatusBuilder(
-                                cache.getState(), status.observation(), host.getLostNodes())
+                                cache.getState(),
+                                status.observation(),
+                                status.performances(),
+                                host.getLostNodes())
                             .buildStatus(cache.getLocalNode(), true, status.hasConverged()))
                 .exceptionallyCompose(
                     _ -> shards.createReports().thenApply(this::buildLocalStatus)));
@@ -224,7 +227,7 @@ record NodeClusterService(
             NodeFaults.NONE,
             replicas);
     return new StatusBuilder(
-            cache.getState(), new Observation(List.of(localNode)), host.getLostNodes())
+            cache.getState(), new Observation(List.of(localNode)), List.of(), host.getLostNodes())
         .buildStatus(cache.getLocalNode(), false, false);
   }
 }

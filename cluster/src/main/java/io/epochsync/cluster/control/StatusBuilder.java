@@ -2,6 +2,7 @@ package io.epochsync.cluster.control;
 
 import io.epochsync.cluster.api.ClusterStatus;
 import io.epochsync.cluster.api.ClusterStatus.ReplicaRole;
+import io.epochsync.cluster.control.rpc.NodePerformance;
 import io.epochsync.cluster.control.state.ClusterSettings;
 import io.epochsync.cluster.control.state.ClusterState;
 import io.epochsync.cluster.control.state.NodeDescriptor;
@@ -24,7 +25,11 @@ import java.util.Set;
 import java.util.TreeMap;
 
 /** Combines the cluster state and an {@link Observation} into a {@link ClusterStatus}. */
-record StatusBuilder(ClusterState state, Observation observation, List<Integer> lostNodes) {
+record StatusBuilder(
+    ClusterState state,
+    Observation observation,
+    List<NodePerformance> performances,
+    List<Integer> lostNodes) {
   private static final int CONTROLLER_ID = -1;
 
   static int getPublicId(Placement placement) {
@@ -117,6 +122,8 @@ record StatusBuilder(ClusterState state, Observation observation, List<Integer> 
       leaderCounts.merge(partition.leader(), 1, Integer::sum);
       partition.replicas().forEach(replica -> replicaCounts.merge(replica.node(), 1, Integer::sum));
     }
+    Map<Integer, NodePerformance> performancesByNode = new HashMap<>();
+    performances.forEach(performance -> performancesByNode.put(performance.node(), performance));
     List<ClusterStatus.Node> nodes = new ArrayList<>();
     for (NodeRecord record : state.getNodes()) {
       NodeDescriptor node = record.descriptor();
@@ -125,6 +132,8 @@ record StatusBuilder(ClusterState state, Observation observation, List<Integer> 
           observation.getNode(node.id()).replicas().stream()
               .mapToLong(replica -> replica.load().recent())
               .sum();
+      NodePerformance performance =
+          performancesByNode.getOrDefault(node.id(), NodePerformance.createUnknown(node.id()));
       nodes.add(
           new ClusterStatus.Node(
               node.id(),
@@ -140,7 +149,11 @@ record StatusBuilder(ClusterState state, Observation observation, List<Integer> 
               load,
               observation.getNode(node.id()).release(),
               levels.minimum(),
-              levels.maximum()));
+              levels.maximum(),
+              performance.latest().requestMillis(),
+              performance.latest().cpuPressurePercent(),
+              performance.slowReason(),
+              performance.history()));
     }
     return nodes;
   }

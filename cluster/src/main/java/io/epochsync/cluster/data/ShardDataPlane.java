@@ -74,6 +74,7 @@ import io.epochsync.cluster.data.sync.ReaderBalancer;
 import io.epochsync.cluster.data.sync.RestoreQueries;
 import io.epochsync.cluster.data.sync.ShardSyncService;
 import io.epochsync.cluster.data.sync.StatusJob;
+import io.epochsync.cluster.runtime.LatencySamples;
 import io.epochsync.cluster.runtime.MemoryGrant;
 import io.epochsync.cluster.runtime.MemoryPool;
 import io.epochsync.cluster.runtime.QueueStatistics;
@@ -187,6 +188,7 @@ final class ShardDataPlane implements DataPlane {
   private final BulkLoad bulkLoad;
   private final CacheWarmer cacheWarmer;
   private final DecisionCounter decisions = new DecisionCounter();
+  private final LatencySamples requestLatencies = new LatencySamples();
   private final ShortageGuard shortages;
   private final DeviceConfirmations devices;
   private final ShardEraser eraser;
@@ -299,6 +301,7 @@ final class ShardDataPlane implements DataPlane {
             queues.bulkWrites,
             queues.pushedPatients,
             dataPlanes.createdPatientQuota,
+            requestLatencies,
             pullStarter);
     adminService =
         new NodeAdminService(
@@ -457,6 +460,11 @@ final class ShardDataPlane implements DataPlane {
   @Override
   public boolean hasBulkLoad() {
     return bulkLoad.isUnderBulkLoad() || cacheWarmer.isInReassignmentBurst();
+  }
+
+  @Override
+  public List<Long> takeRequestLatencies() {
+    return requestLatencies.takeSamples();
   }
 
   @Override

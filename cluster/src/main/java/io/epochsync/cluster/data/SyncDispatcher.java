@@ -52,11 +52,12 @@ record SyncDispatcher(DataPlanes dataPlanes) implements SyncService {
 
   @Override
   public <T> CompletableFuture<T> admitBulkPush(
+      Caller caller,
       @Nullable String team,
       int bodyBytes,
       RequestDeadline deadline,
       Function<RequestDeadline, CompletableFuture<T>> parse) {
-    return getTeamService(team).admitBulkPush(team, bodyBytes, deadline, parse);
+    return getTeamService(team).admitBulkPush(caller, team, bodyBytes, deadline, parse);
   }
 
   @Override

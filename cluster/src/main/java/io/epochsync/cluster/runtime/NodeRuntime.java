@@ -7,7 +7,7 @@ import io.epochsync.consensus.runtime.Network;
 import io.epochsync.core.model.FeatureLevel;
 import io.epochsync.core.store.StoreProvider;
 import java.util.List;
-import java.util.function.IntSupplier;
+import java.util.function.Supplier;
 
 /**
  * The threads, clocks, files and sockets of one node. Their creator closes them after {@code
@@ -17,8 +17,6 @@ import java.util.function.IntSupplier;
  * @param disk the directory of the write-ahead log and of the cached cluster view
  * @param network listening, but not started
  * @param supportedLevels the feature levels at which the node can run
- * @param cpuPressurePermille the recent time in which the threads that serve requests ran or waited
- *     for a core, as a share of the node's cores
  */
 public record NodeRuntime(
     List<? extends EventLoop> loops,
@@ -26,7 +24,7 @@ public record NodeRuntime(
     Network network,
     StoreProvider stores,
     LevelRange supportedLevels,
-    IntSupplier cpuPressurePermille) {
+    Supplier<CpuUsage> cpuUsage) {
 
   public static final String RELEASE_VERSION = "0.5.0";
 

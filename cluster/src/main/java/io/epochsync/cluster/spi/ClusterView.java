@@ -10,6 +10,7 @@ import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ErrorCode;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,18 @@ public interface ClusterView {
    * silent, so that a request is better refused than retried.
    */
   boolean isIsolated();
+
+  /** Returns whether the controller has judged {@code node} much slower than its peers. */
+  boolean isSlow(int node);
+
+  /** Returns the leader of {@code partition} if this node is slow and the leader is not. */
+  default OptionalInt findFasterLeader(int partition) {
+    if (!isSlow(getLocalNode())) {
+      return OptionalInt.empty();
+    }
+    int leader = getReplicaNodes(partition).getFirst();
+    return isSlow(leader) ? OptionalInt.empty() : OptionalInt.of(leader);
+  }
 
   /** Returns the seed of hashes and cursors: the cluster's ID, or that of the restored cluster. */
   long getDataId();
@@ -55,7 +68,10 @@ public interface ClusterView {
   /** Returns the keys that verify cursors. The first one signs new cursors. */
   List<CursorKey> getCursorKeys();
 
-  /** Returns the nodes that hold {@code partition}, starting with its last known leader. */
+  /**
+   * Returns the nodes that hold {@code partition}, starting with its last known leader. Slow
+   * followers are last.
+   */
   List<Integer> getReplicaNodes(int partition);
 
   /** Returns whether this node can have rows of {@code partition}, which this shard must own. */

@@ -87,6 +87,11 @@ public interface DataPlane {
     return false;
   }
 
+  /** Returns the milliseconds of some of the live pushes that ended since the previous call. */
+  default List<Long> takeRequestLatencies() {
+    return List.of();
+  }
+
   /** Returns whether new data is refused once a partition has no majority without this node. */
   default boolean hasDiskShortage() {
     return false;

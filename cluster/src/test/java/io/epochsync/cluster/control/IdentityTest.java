@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.epochsync.cluster.api.ClusterStatus;
 import io.epochsync.cluster.control.discovery.Discovery;
 import io.epochsync.cluster.control.state.StateCache;
+import io.epochsync.cluster.runtime.CpuUsage;
 import io.epochsync.cluster.runtime.NodeRuntime;
 import io.epochsync.consensus.simulated.SimulatedMachine;
 import io.epochsync.core.store.InMemoryStoreProvider;
@@ -77,7 +78,7 @@ class IdentityTest {
             machine.getNetwork(),
             new InMemoryStoreProvider(),
             NodeRuntime.RELEASE_LEVELS,
-            () -> 0);
+            () -> CpuUsage.UNKNOWN);
     CompletableFuture<Void> contact = new CompletableFuture<>();
     machine
         .getLoop()

@@ -2,12 +2,17 @@ package io.epochsync.cluster.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochsync.cluster.api.ClusterStatus;
+import io.epochsync.cluster.runtime.CpuUsage;
 import io.epochsync.consensus.runtime.EventLoop;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class SlowNodeTest {
   private static final int PARTITION_COUNT = 32;
@@ -63,20 +68,122 @@ final class SlowNodeTest {
     assertThat(assignments).hasSize(1);
   }
 
-  @Test
-  void nodeThatServesMoreIsNotSlow() {
-    cluster.runFor(10_000);
-    TestNode busyNode = cluster.getNode(1);
+  @ParameterizedTest
+  @CsvSource({"cores, 0", "pauses, 0", "disk, 0", "network, 0", "requests, 3"})
+  void slowNodeGivesUpLeadersWithinSecondsInAStormAndNoOtherLeaderMoves(
+      String fault, int maxLeaderCount) {
+    startStorm();
+    TestNode slowNode = cluster.getNode(2);
     List<Integer> leaders = listLeaders();
-    cluster.getNodes().forEach(node -> node.setCpuPressure(() -> node == busyNode ? 900 : 300));
-    for (long elapsedMillis = 0; elapsedMillis < 80_000; elapsedMillis += STEP_MILLIS) {
-      // The pauses keep the sustained load at 0, so that the load planner moves nothing.
-      busyNode
-          .getReplica(leaders.indexOf(busyNode.getId()))
-          .addLoad(elapsedMillis % 5_000 < 2_700 ? 100 : 0);
-      cluster.runFor(STEP_MILLIS);
+
+    switch (fault) {
+      case "cores" -> slowNode.setCpuUsage(new CpuUsage(4_000, 800, true, 0));
+      case "pauses" -> slowNode.setCpuUsage(new CpuUsage(200, 500, false, 750));
+      case "disk" -> setSyncMillis(slowNode, 400);
+      case "network" -> cluster.getNetwork().setMachineDelay(slowNode.getMachine(), 150);
+      default -> slowNode.setRequestMillis(2_000);
     }
-    assertThat(listLeaders()).isEqualTo(leaders);
+    cluster.runFor(fault.equals("disk") || fault.equals("network") ? 7_000 : 3_500);
+
+    assertThat(countLeaders(slowNode)).isLessThanOrEqualTo(maxLeaderCount);
+    cluster.runFor(10_000);
+    List<Integer> newLeaders = listLeaders();
+    assertThat(IntStream.range(0, PARTITION_COUNT).filter(partition -> leaders.get(partition) != 2))
+        .allMatch(partition -> leaders.get(partition).equals(newLeaders.get(partition)));
+    assertThat(cluster.getNodes()).allMatch(node -> countLeaders(node) <= 8);
+    assertThat(cluster.getNodes()).allMatch(node -> node.getView().isSlow(2));
+    assertThat(cluster.getStatus().nodes())
+        .allMatch(node -> (node.slowReason() != null) == (node.id() == 2));
+  }
+
+  @Test
+  void oneNodeMovesAtATimeAndAtMostAThirdAreSlow() {
+    startStorm();
+    List.of(0, 1)
+        .forEach(node -> cluster.getNode(node).setCpuUsage(new CpuUsage(900, 2_200, true, 900)));
+    cluster.runFor(4_000);
+    assertThat(cluster.getNodes()).filteredOn(node -> countLeaders(node) == 0).hasSize(1);
+
+    setSyncMillis(cluster.getNode(2), 400);
+    cluster.runFor(60_000);
+
+    assertThat(cluster.getStatus().nodes())
+        .filteredOn(node -> node.slowReason() != null)
+        .hasSize(2);
+  }
+
+  @Test
+  void singleStallAndBusierNodesInAStormMoveNoLeader() {
+    startStorm();
+    Set<List<Integer>> assignments = observeLeaders(1_000);
+
+    cluster.getNode(1).setCpuUsage(new CpuUsage(900, 300, true, 900));
+    assignments.addAll(observeLeaders(1_200));
+    cluster.getNode(1).setCpuUsage(new CpuUsage(1_500, 1_500, true, 150));
+    cluster.getNode(1).setRequestMillis(400);
+    assignments.addAll(observeLeaders(40_000));
+
+    assertThat(assignments).hasSize(1);
+  }
+
+  @Test
+  void distantZoneIsNotSlow() {
+    List.of(2, 5)
+        .forEach(
+            node -> cluster.getNetwork().setMachineDelay(cluster.getNode(node).getMachine(), 30));
+    cluster.runFor(10_000);
+
+    assertThat(observeLeaders(60_000)).hasSize(1);
+  }
+
+  @Test
+  void eachRelapseDoublesTheTimeUntilLeadersReturn() {
+    cluster.runFor(10_000);
+    TestNode node = cluster.getNode(2);
+    List<Long> recoverySeconds = new ArrayList<>();
+
+    for (int relapse = 0; relapse < 3; relapse++) {
+      node.setCpuUsage(new CpuUsage(0, 500, false, 800));
+      cluster.runFor(5_000);
+      assertThat(countLeaders(node)).isZero();
+      node.setCpuUsage(CpuUsage.UNKNOWN);
+      long startMillis = cluster.getScheduler().getTimeMillis();
+      cluster.getScheduler().runUntil("the node leads", 200_000, () -> countLeaders(node) >= 5);
+      recoverySeconds.add((cluster.getScheduler().getTimeMillis() - startMillis) / 10_000 * 10);
+      cluster.runFor(5_000);
+    }
+
+    assertThat(recoverySeconds).containsExactly(30L, 60L, 120L);
+  }
+
+  @Test
+  void statusHasTheLatencyOfTheLastMinutes() {
+    cluster.getNode(1).setRequestMillis(300);
+    cluster.runFor(20_000);
+    cluster.getNode(1).setRequestMillis(7);
+    cluster.runFor(20_000);
+
+    ClusterStatus.Node node = cluster.getStatus().nodes().get(1);
+    assertThat(node.requestMillis()).isEqualTo(7);
+    assertThat(node.history())
+        .extracting(ClusterStatus.Sample::requestMillis)
+        .containsSequence(300L, 300L, 300L, 7L, 7L);
+
+    cluster.runFor(400_000);
+    assertThat(cluster.getStatus().nodes().get(1).history())
+        .hasSize(60)
+        .allMatch(sample -> sample.requestMillis() == 7);
+  }
+
+  @Test
+  void longImportShowsWhichNodeShouldLeadFewerPartitions() {
+    cluster.runFor(10_000);
+    cluster.getNodes().forEach(node -> setSlowdown(node, node.getId() == 1 ? 1.8 : 1));
+    cluster.getNodes().forEach(node -> node.setBulkLoad(true));
+
+    cluster.runFor(400_000);
+
+    assertThat(countLeaders(cluster.getNode(1))).isBetween(2, 4);
   }
 
   @Test
@@ -125,9 +232,9 @@ final class SlowNodeTest {
   }
 
   @Test
-  void bulkLoadIsNoEvidenceAndPostponesTransfers() {
+  void bulkLoadPostponesTransfers() {
     cluster.runFor(10_000);
-    cluster.getNodes().forEach(node -> setSlowdown(node, node.getId() == 1 ? 3 : 1));
+    cluster.getNodes().forEach(node -> setSlowdown(node, 1));
     TestNode restartedNode = cluster.getNode(2);
     cluster.getNodes().forEach(node -> node.setBulkLoad(true));
     cluster.runFor(400_000);
@@ -194,6 +301,16 @@ final class SlowNodeTest {
       cluster.assertWritable();
     }
     assertThat(cluster.getScheduler().getTimeMillis() - startMillis).isLessThan(400);
+  }
+
+  private void startStorm() {
+    cluster.runFor(10_000);
+    for (TestNode node : cluster.getNodes()) {
+      node.setBulkLoad(true);
+      node.setCpuUsage(new CpuUsage(900, 2_200, true, 50));
+      node.setRequestMillis(30);
+    }
+    cluster.runFor(1_000);
   }
 
   /** A node's pressure has a constant part, and one for each partition that it leads. */

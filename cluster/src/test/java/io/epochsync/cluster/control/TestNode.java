@@ -15,6 +15,7 @@ import io.epochsync.cluster.data.DataPlanes;
 import io.epochsync.cluster.data.admission.DataPlaneConfig;
 import io.epochsync.cluster.data.replica.PartitionReplica;
 import io.epochsync.cluster.runtime.ClusterNodeConfig;
+import io.epochsync.cluster.runtime.CpuUsage;
 import io.epochsync.cluster.runtime.FileOrigin;
 import io.epochsync.cluster.runtime.MemoryPool;
 import io.epochsync.cluster.runtime.NodeRuntime;
@@ -27,11 +28,13 @@ import io.epochsync.consensus.simulated.SimulatedDisk;
 import io.epochsync.consensus.simulated.SimulatedMachine;
 import io.epochsync.core.store.InMemoryStoreProvider;
 import io.epochsync.core.store.Store;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,7 +54,8 @@ final class TestNode implements DataPlane {
   private @Nullable ClusterView view;
   private @Nullable Shard mainShard;
   private LevelRange supportedLevels = NodeRuntime.RELEASE_LEVELS;
-  private IntSupplier cpuPressurePermille = () -> 0;
+  private Supplier<CpuUsage> cpuUsage = () -> CpuUsage.UNKNOWN;
+  private long requestMillis;
   private int shardCount;
   private boolean hasBulkLoad;
   private boolean usesProductionDataPlane;
@@ -75,7 +79,7 @@ final class TestNode implements DataPlane {
                 machine.getNetwork(),
                 stores,
                 supportedLevels,
-                () -> cpuPressurePermille.getAsInt()),
+                () -> cpuUsage.get()),
             createCluster,
             FileOrigin.ORIGINAL,
             CompletableFuture::allOf,
@@ -112,7 +116,20 @@ final class TestNode implements DataPlane {
   }
 
   void setCpuPressure(IntSupplier permille) {
-    cpuPressurePermille = permille;
+    cpuUsage = () -> new CpuUsage(permille.getAsInt(), 4_000, false, 0);
+  }
+
+  void setCpuUsage(CpuUsage usage) {
+    cpuUsage = () -> usage;
+  }
+
+  void setRequestMillis(long millis) {
+    requestMillis = millis;
+  }
+
+  @Override
+  public List<Long> takeRequestLatencies() {
+    return List.of(requestMillis);
   }
 
   void setBulkLoad(boolean isPresent) {

@@ -131,6 +131,7 @@ final class SyncRoutes {
     return service
         .get()
         .admitBulkPush(
+            request.getCaller(),
             getFormat(request).guessFirstTeam(request.body()),
             getFormat(request).estimateJsonBytes(request.body()),
             deadline,

@@ -80,7 +80,7 @@ public final class Documents {
       problem.put("serverTime", formatTime(System.currentTimeMillis()));
     }
     return encode(
-        error.getCode() == ErrorCode.WRONG_NODE
+        error.getCode() == ErrorCode.WRONG_NODE || !error.getReplicas().isEmpty()
             ? problem.putPOJO("replicas", error.getReplicas())
             : problem);
   }

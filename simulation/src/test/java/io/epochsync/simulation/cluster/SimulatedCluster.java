@@ -304,6 +304,7 @@ public final class SimulatedCluster {
     long arrivalMillis = scheduler.getTimeMillis();
     return service
         .admitBulkPush(
+            caller,
             mutations.getFirst().team(),
             mutations.stream().mapToInt(mutation -> mutation.operations().getByteCount()).sum(),
             deadline,

@@ -8,6 +8,7 @@ import io.epochsync.cluster.data.admission.DiskSpace;
 import io.epochsync.cluster.data.admission.Shortage;
 import io.epochsync.cluster.data.replica.PartitionReplica;
 import io.epochsync.cluster.runtime.ClusterNodeConfig;
+import io.epochsync.cluster.runtime.CpuUsage;
 import io.epochsync.cluster.runtime.FileOrigin;
 import io.epochsync.cluster.runtime.MemoryGrant;
 import io.epochsync.cluster.runtime.NodeRuntime;
@@ -62,6 +63,8 @@ public final class SimulatedNode {
   private DiskSpace diskSpace;
 
   /** The number of renewals of the marker that identifies copied files. */
+  private CpuUsage cpuUsage = CpuUsage.UNKNOWN;
+
   private long markerVersion;
 
   SimulatedNode(
@@ -129,7 +132,7 @@ public final class SimulatedNode {
                 machine.getNetwork(),
                 stores,
                 NodeRuntime.RELEASE_LEVELS,
-                () -> 0),
+                () -> cpuUsage),
             process == null,
             origin,
             () -> {
@@ -153,6 +156,10 @@ public final class SimulatedNode {
   }
 
   /** Makes the node find that the volume of its store does not respond. */
+  public void setCpuUsage(CpuUsage usage) {
+    cpuUsage = usage;
+  }
+
   public void markStoreHung() {
     stores.setHung(true);
   }

@@ -3,6 +3,7 @@ package io.epochsync.cluster.control.controller;
 import io.epochsync.cluster.api.ClusterStatus.NodeHealth;
 import io.epochsync.cluster.api.ClusterStatus.NodeMode;
 import io.epochsync.cluster.control.planning.CopysetPlanner;
+import io.epochsync.cluster.control.planning.EvacuationPlanner;
 import io.epochsync.cluster.control.planning.LeaderPlanner;
 import io.epochsync.cluster.control.planning.LeaderTransfer;
 import io.epochsync.cluster.control.planning.LoadPlanner;
@@ -35,8 +36,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Runs the planners in order of priority, once per heartbeat interval, for one leader of the
- * controller: node records, then replica moves, then the leader counts of nodes, copysets, the
- * leader counts of shards, and load only when nothing else is due. Runs on the event loop.
+ * controller: node records, replica moves, the leaders of slow nodes, the leader counts of nodes,
+ * copysets, those of shards, and load only when nothing else is due. Runs on the event loop.
  */
 final class Balancer {
   private static final Logger LOGGER = LoggerFactory.getLogger(Balancer.class);
@@ -54,7 +55,8 @@ final class Balancer {
   private final ControlConfig config;
   private final FailureDetector detector;
   private final HintTable hints;
-  private final SlowNodeDetector slowNodes;
+  private final SlowNodeJudge judge = new SlowNodeJudge();
+  private final LeaderShares shares;
   private final BulkPeriod bulkPeriod = new BulkPeriod();
   private final Map<Integer, List<LeaderTransfer>> transfersBySource = new HashMap<>();
   private Observation observation = new Observation(List.of());
@@ -77,11 +79,11 @@ final class Balancer {
     this.state = state;
     this.config = config;
     this.detector = detector;
-    slowNodes = new SlowNodeDetector(state.getSettings().partitionCount());
+    shares = new LeaderShares(state.getSettings().partitionCount());
   }
 
   LeaderPenalty getPenalty(NodeReport report) {
-    return slowNodes.getPenalty(report);
+    return new LeaderPenalty(shares.getCountOffset(report), judge.findVerdict(report));
   }
 
   /** Returns the transfers that {@code node} has not received yet. */
@@ -109,7 +111,9 @@ final class Balancer {
             .map(detector::getReport)
             .toList();
     bulkPeriod.recordReports(reports);
-    slowNodes.updatePenalties(reports, bulkPeriod.isActive());
+    judge.judgeNodes(reports);
+    shares.updateShares(reports, judge.getVerdicts().keySet());
+    hints.setSlowNodes(List.copyOf(judge.getVerdicts().keySet()));
     List<StateRecord> records = NodePlanner.registerNodes(state, detector.getDescriptors());
     if (records.isEmpty()) {
       records = NodePlanner.planModes(state, observation);
@@ -172,6 +176,13 @@ final class Balancer {
 
   private List<StateRecord> planGroups() {
     ReplicaPlanner.Plan moves = planMoves();
+    List<LeaderTransfer> evacuations =
+        EvacuationPlanner.planTransfers(observation, shares, judge.getVerdicts());
+    if (!evacuations.isEmpty()) {
+      nextTransferRound = round + TRANSFER_ROUNDS;
+      transfersBySource.clear();
+      addTransfers(evacuations, "relieve slow nodes");
+    }
     if (round < nextTransferRound) {
       return moves.placements();
     }
@@ -182,28 +193,29 @@ final class Balancer {
         !plan.transfers().isEmpty() || !plan.swaps().isEmpty(), round)) {
       return moves.placements();
     }
-    for (LeaderTransfer transfer : plan.transfers()) {
+    addTransfers(plan.transfers(), "balance " + plan.balancedQuantity());
+    return plan.swaps().isEmpty() ? moves.placements() : plan.swaps();
+  }
+
+  private void addTransfers(List<LeaderTransfer> transfers, String purpose) {
+    for (LeaderTransfer transfer : transfers) {
       transfersBySource
           .computeIfAbsent(transfer.sourceNode(), _ -> new ArrayList<>())
           .add(transfer);
     }
-    if (!plan.transfers().isEmpty()) {
-      LOGGER.info(
-          "Transferring {} leaders to balance {}",
-          plan.transfers().size(),
-          plan.balancedQuantity());
+    if (!transfers.isEmpty()) {
+      LOGGER.info("Transferring {} leaders to {}", transfers.size(), purpose);
     }
-    return plan.swaps().isEmpty() ? moves.placements() : plan.swaps();
   }
 
   private Rebalancing planRebalancing(boolean haveReplicasConverged) {
-    List<LeaderTransfer> transfers = LeaderPlanner.planTransfers(state, observation, slowNodes);
+    List<LeaderTransfer> transfers = LeaderPlanner.planTransfers(state, observation, shares);
     if (!transfers.isEmpty()) {
       lastCountTransferRound = round;
     }
     boolean areCountsStable =
         transfers.isEmpty()
-            && (slowNodes.isClusterIdle() || round - lastCountTransferRound >= STABLE_COUNT_ROUNDS);
+            && (shares.isClusterIdle() || round - lastCountTransferRound >= STABLE_COUNT_ROUNDS);
     if (!areCountsStable
         || !haveReplicasConverged
         || !state.getPlacements().stream().allMatch(observation::isHealthy)) {
@@ -213,11 +225,11 @@ final class Balancer {
     if (!copysetSwaps.isEmpty()) {
       return new Rebalancing("copysets", List.of(), copysetSwaps);
     }
-    transfers = ShardLeaderPlanner.planTransfers(state, observation, slowNodes);
+    transfers = ShardLeaderPlanner.planTransfers(state, observation, shares);
     if (!transfers.isEmpty()) {
       return new Rebalancing("the leader counts of shards", transfers, List.of());
     }
-    LoadPlanner.Plan swaps = LoadPlanner.planSwaps(state, observation, slowNodes);
+    LoadPlanner.Plan swaps = LoadPlanner.planSwaps(state, observation, shares);
     return new Rebalancing("load", swaps.transfers(), swaps.placements());
   }
 

@@ -8,9 +8,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Tracks whether the cluster is in a storm, an import or a reassignment wave, or has just left one.
- * A new leader would then load its indexes and build its blocks again when that costs most, and the
- * nodes' pressures show their work instead of their speed. Durations are in planning rounds. Runs
- * on the event loop.
+ * A new leader would then load its indexes and build its blocks again when that costs most.
+ * Durations are in planning rounds. Runs on the event loop.
  */
 final class BulkPeriod {
   private static final Logger LOGGER = LoggerFactory.getLogger(BulkPeriod.class);
@@ -45,7 +44,7 @@ final class BulkPeriod {
         leaderCounts.getMax() > MAX_LEADER_RATIO * Math.ceil(leaderCounts.getAverage());
   }
 
-  boolean isActive() {
+  private boolean isActive() {
     return remainingRounds > 0;
   }
 

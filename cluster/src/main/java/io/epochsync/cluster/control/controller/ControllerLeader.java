@@ -3,6 +3,7 @@ package io.epochsync.cluster.control.controller;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import io.epochsync.cluster.api.ClusterStatus;
 import io.epochsync.cluster.api.ClusterStatus.NodeMode;
 import io.epochsync.cluster.control.planning.FeatureLevelPlanner;
 import io.epochsync.cluster.control.planning.LossPlanner;
@@ -13,12 +14,14 @@ import io.epochsync.cluster.control.rpc.ControllerRequest;
 import io.epochsync.cluster.control.rpc.ControllerResponse;
 import io.epochsync.cluster.control.rpc.HeartbeatResponse;
 import io.epochsync.cluster.control.rpc.HintRequest;
+import io.epochsync.cluster.control.rpc.NodePerformance;
 import io.epochsync.cluster.control.rpc.OperatorCall;
 import io.epochsync.cluster.control.state.ClusterState;
 import io.epochsync.cluster.control.state.CursorKeyRing;
 import io.epochsync.cluster.control.state.HistoryLoss;
 import io.epochsync.cluster.control.state.HistoryRecord;
 import io.epochsync.cluster.control.state.InconsistencyRecord;
+import io.epochsync.cluster.control.state.LeaderPenalty;
 import io.epochsync.cluster.control.state.NodeDescriptor;
 import io.epochsync.cluster.control.state.NodeRecord;
 import io.epochsync.cluster.control.state.NodeReport;
@@ -57,6 +60,7 @@ final class ControllerLeader {
   private final FailureDetector detector;
   private final HintTable hints;
   private final Balancer balancer;
+  private final PressureHistory history = new PressureHistory();
   private boolean isStopped;
 
   ControllerLeader(
@@ -151,6 +155,7 @@ final class ControllerLeader {
 
   private HeartbeatResponse handleHeartbeat(NodeReport report, HintRequest request) {
     detector.recordHeartbeat(report, loop.getMonotonicMillis());
+    history.recordReport(report, loop.getMonotonicMillis());
     return new HeartbeatResponse(
         hints.exchangeHints(report.descriptor().id(), request),
         balancer.takeTransfers(report.descriptor().id()),
@@ -283,7 +288,23 @@ final class ControllerLeader {
     Observation observation = observeNodes();
     ByteWriter writer = new ByteWriter().writeBoolean(balancer.hasConverged(observation));
     observation.write(writer);
+    writer.writeList(
+        state.getNodes().stream()
+            .map(node -> describePerformance(node.getId(), observation))
+            .toList(),
+        (performance, output) -> output.writeBytes(NodePerformance.CODEC.encode(performance)));
     return writer.toByteArray();
+  }
+
+  private NodePerformance describePerformance(int node, Observation observation) {
+    List<ClusterStatus.Sample> samples = history.listSamples(node, loop.getMonotonicMillis());
+    if (!observation.isUp(node)) {
+      return new NodePerformance(node, new ClusterStatus.Sample(0, 0), samples, null);
+    }
+    NodeReport report = detector.getReport(node);
+    LeaderPenalty.Verdict verdict = balancer.getPenalty(report).verdict();
+    return new NodePerformance(
+        node, report.pressure().createSample(), samples, verdict == null ? null : verdict.reason());
   }
 
   private void scheduleRound() {

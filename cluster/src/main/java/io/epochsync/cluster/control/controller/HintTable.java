@@ -22,6 +22,7 @@ final class HintTable {
   private final Entries<HintUpdate.Leader> leaders = new Entries<>();
   private final Entries<NodeCapacity.Report> capacities = new Entries<>();
   private final Map<Integer, Long> removalCountsByNode = new HashMap<>();
+  private List<Integer> slowNodes = List.of();
   private long version;
   private long removalVersion;
 
@@ -44,6 +45,7 @@ final class HintTable {
         new HintUpdate.Position(id, version),
         leaders.listChanges(knownVersion),
         capacities.listChanges(knownVersion),
+        slowNodes,
         removalVersion > knownVersion);
   }
 
@@ -55,6 +57,10 @@ final class HintTable {
         leaders.putEntry(partition, new HintUpdate.Leader(partition, node));
       }
     }
+  }
+
+  void setSlowNodes(List<Integer> slowNodes) {
+    this.slowNodes = slowNodes;
   }
 
   void recordSilence(int node, long silenceMillis) {

@@ -38,8 +38,8 @@ public final class ShardLeaderPlanner {
       int leader = observation.getLeaderNode(group);
       List<LeaderTransfer> options =
           optionsBySource.computeIfAbsent(counts.getShard(group, leader), _ -> new ArrayList<>());
-      observation
-          .getSuccessorNodes(group)
+      observation.getSuccessorNodes(group).stream()
+          .filter(node -> capacity.getIntakeLimit(node) > 0)
           .forEach(node -> options.add(new LeaderTransfer(group, leader, node)));
     }
   }

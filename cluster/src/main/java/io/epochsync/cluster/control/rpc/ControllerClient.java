@@ -37,7 +37,8 @@ import java.util.concurrent.CompletableFuture;
  */
 public final class ControllerClient {
   /** The controller's view of the cluster. */
-  public record Status(boolean hasConverged, Observation observation) {}
+  public record Status(
+      boolean hasConverged, Observation observation, List<NodePerformance> performances) {}
 
   private record Call(
       ControllerRequest.Type type,
@@ -162,7 +163,12 @@ public final class ControllerClient {
 
   public CompletableFuture<Status> getStatus() {
     return startCall(ControllerRequest.Type.GET_STATUS, new ByteWriter(), STATUS_TIMEOUT_MILLIS)
-        .thenApply(reader -> new Status(reader.readBoolean(), Observation.read(reader)));
+        .thenApply(
+            reader ->
+                new Status(
+                    reader.readBoolean(),
+                    Observation.read(reader),
+                    reader.readList(input -> NodePerformance.CODEC.decode(input.readBytes()))));
   }
 
   private CompletableFuture<Void> runCommand(ControllerRequest.Type type, ByteWriter body) {

@@ -20,7 +20,7 @@ public record HeartbeatResponse(
             input ->
                 new LeaderTransfer(
                     input.readVarintAsInt(), input.readVarintAsInt(), input.readVarintAsInt())),
-        LeaderPenalty.read(reader));
+        LeaderPenalty.CODEC.decode(reader.readBytes()));
   }
 
   public byte[] encode() {
@@ -33,7 +33,7 @@ public record HeartbeatResponse(
                 .writeVarint(transfer.group())
                 .writeVarint(transfer.sourceNode())
                 .writeVarint(transfer.destinationNode()));
-    penalty.write(writer);
+    writer.writeBytes(LeaderPenalty.CODEC.encode(penalty));
     return writer.toByteArray();
   }
 }

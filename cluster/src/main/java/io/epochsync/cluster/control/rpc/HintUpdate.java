@@ -7,12 +7,14 @@ import java.util.List;
 /**
  * What the controller has learned from heartbeats since the position of a {@link HintRequest}.
  *
+ * @param slowNodes all nodes that are slow now
  * @param hasRemoval whether a revoke or purge may have happened since then
  */
 public record HintUpdate(
     Position position,
     List<Leader> leaders,
     List<NodeCapacity.Report> capacities,
+    List<Integer> slowNodes,
     boolean hasRemoval) {
   static final RecordCodec<HintUpdate> CODEC = RecordCodec.of(HintUpdate.class);
 

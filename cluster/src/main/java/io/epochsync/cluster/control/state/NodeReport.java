@@ -31,8 +31,8 @@ public record NodeReport(
         reader.readBoolean(),
         reader.readBoolean(),
         reader.readVarint(),
-        NodePressure.read(reader),
-        LeaderPenalty.read(reader),
+        NodePressure.CODEC.decode(reader.readBytes()),
+        LeaderPenalty.CODEC.decode(reader.readBytes()),
         NodeFaults.CODEC.decode(reader.readBytes()),
         reader.readList(ReplicaReport::read));
   }
@@ -46,8 +46,8 @@ public record NodeReport(
         .writeBoolean(isStopping)
         .writeBoolean(hasBulkLoad)
         .writeVarint(durableVersion);
-    pressure.write(writer);
-    penalty.write(writer);
+    writer.writeBytes(NodePressure.CODEC.encode(pressure));
+    writer.writeBytes(LeaderPenalty.CODEC.encode(penalty));
     writer.writeBytes(NodeFaults.CODEC.encode(faults));
     writer.writeList(replicas, ReplicaReport::write);
   }

@@ -163,7 +163,8 @@ final class PullSession implements GatedTransmission.Sender {
 
   /** Records the pull and sends its first page, once the replica is current. */
   void start() {
-    ApiException redirection = pull.isStream() ? balancer.takeRedirection(readerKey) : null;
+    ApiException redirection =
+        pull.isStream() ? balancer.takeRedirection(readerKey, replica.partition) : null;
     if (redirection != null) {
       pull.fail(redirection);
       return;

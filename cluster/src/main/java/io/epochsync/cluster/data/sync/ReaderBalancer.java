@@ -22,6 +22,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
@@ -34,7 +35,8 @@ import org.jspecify.annotations.Nullable;
  * has not started gets a 421. Any other ends after a page, and the reader's next pull gets the 421.
  * A node moves a reader only once in {@link #MOVE_RETENTION_MILLIS}, so a reader that cannot reach
  * the follower is served when it returns, and none moves in a loop. A follower that turns out to be
- * slow takes the role of the leader here, and moves its readers again. Owned by the event loop.
+ * slow takes the role of the leader here, and moves its readers again. A node that the controller
+ * has judged slow takes no readers, and returns its own to their leaders. Owned by the event loop.
  */
 public final class ReaderBalancer {
   private static final long INTERVAL_MILLIS = 200;
@@ -130,11 +132,18 @@ public final class ReaderBalancer {
     return redirection;
   }
 
-  /** Returns the 421 for the first pull after {@link #commitMove} has ended a stream, or null. */
-  @Nullable ApiException takeRedirection(ReaderKey reader) {
-    return !returningReaders.isEmpty() && returningReaders.remove(reader)
-        ? createRedirection(requireNonNull(movesByReader.get(reader)))
-        : null;
+  /**
+   * Returns the 421 for the first pull after {@link #commitMove} has ended a stream, or for one
+   * that starts on a slow node. Returns null for any other.
+   */
+  @Nullable ApiException takeRedirection(ReaderKey reader, int partition) {
+    if (!returningReaders.isEmpty() && returningReaders.remove(reader)) {
+      return createRedirection(requireNonNull(movesByReader.get(reader)));
+    }
+    OptionalInt leader = view.findFasterLeader(partition);
+    return leader.isEmpty() || movesByReader.containsKey(reader)
+        ? null
+        : commitMove(reader, new Move(leader.getAsInt(), loop.getMonotonicMillis()), false);
   }
 
   private @Nullable ApiException createRedirection(Move move) {
@@ -155,7 +164,21 @@ public final class ReaderBalancer {
     offerBacklog(resyncBacklog);
   }
 
+  /** The leaders take the readers of a slow node without an offer, and balance them again. */
+  private void evacuateBacklog(ReaderBacklog backlog) {
+    for (ReaderBacklog.Entry entry : List.copyOf(backlog.getEntries())) {
+      if (isMovable(entry)) {
+        view.findFasterLeader(entry.session.replica.partition)
+            .ifPresent(
+                leader -> entry.session.startMove(new Move(leader, loop.getMonotonicMillis())));
+      }
+    }
+  }
+
   private void offerBacklog(ReaderBacklog backlog) {
+    if (view.isSlow(view.getLocalNode())) {
+      evacuateBacklog(backlog);
+    }
     long excessEventCount = estimateExcessEventCount(backlog);
     if (excessEventCount <= 0) {
       return;
@@ -170,7 +193,9 @@ public final class ReaderBalancer {
     long eventsPerSecond = backlog.estimateEventsPerSecond();
     long drainMillis = backlog.estimateDrainMillis(0, eventsPerSecond);
     for (int follower : view.getNodes()) {
-      if (follower != view.getLocalNode() && !decidingFollowers.contains(follower)) {
+      if (follower != view.getLocalNode()
+          && !view.isSlow(follower)
+          && !decidingFollowers.contains(follower)) {
         // A follower applies a partition's postponed entries for its first offer, so it keeps it.
         Integer previousPartition = partitionsByFollower.get(follower);
         eventCountsByPartition.entrySet().stream()

@@ -16,6 +16,7 @@ import io.epochsync.cluster.data.replica.PartitionReplica;
 import io.epochsync.cluster.data.routing.Directories;
 import io.epochsync.cluster.data.routing.PartitionRouter;
 import io.epochsync.cluster.data.routing.PushRouter;
+import io.epochsync.cluster.runtime.LatencySamples;
 import io.epochsync.cluster.runtime.MemoryGrant;
 import io.epochsync.cluster.spi.ClusterView;
 import io.epochsync.consensus.runtime.EventLoop;
@@ -56,6 +57,8 @@ public final class ShardSyncService implements SyncService {
   private final PushRerouter rerouter;
   private final PullStarter pullStarter;
 
+  private final PushRedirector redirector;
+  private final LatencySamples requestLatencies;
   private long pendingPushBytes;
 
   public ShardSyncService(
@@ -70,6 +73,7 @@ public final class ShardSyncService implements SyncService {
       BulkWriteScheduler bulkWrites,
       AdmissionQueue pushedPatients,
       DeviceQuota createdPatientQuota,
+      LatencySamples requestLatencies,
       PullStarter pullStarter) {
     this.loop = loop;
     this.view = view;
@@ -92,6 +96,8 @@ public final class ShardSyncService implements SyncService {
             createdPatientQuota,
             config.requestTimeoutMillis());
     this.pullStarter = pullStarter;
+    this.requestLatencies = requestLatencies;
+    redirector = new PushRedirector(loop, view);
     config.memory().trackUsage(MemoryGrant.PUSHES, () -> pendingPushBytes);
   }
 
@@ -136,7 +142,10 @@ public final class ShardSyncService implements SyncService {
           if (mutations.isEmpty()) {
             return CompletableFuture.completedFuture(List.of());
           }
-          ApiException refusal = findMemoryRefusal(plan.isBulk);
+          ApiException refusal = redirector.tryRedirect(caller, mutations.getFirst().team());
+          if (refusal == null) {
+            refusal = findMemoryRefusal(plan.isBulk);
+          }
           if (refusal != null) {
             throw refusal;
           }
@@ -151,8 +160,9 @@ public final class ShardSyncService implements SyncService {
                   (_, _) -> {
                     pendingPushBytes -= plan.memoryBytes;
                     if (!plan.isBulk) {
-                      bulkWrites.recordLivePush(
-                          loop.getMonotonicMillis() - deadline.arrivalMillis());
+                      long latencyMillis = loop.getMonotonicMillis() - deadline.arrivalMillis();
+                      bulkWrites.recordLivePush(latencyMillis);
+                      requestLatencies.addSample(latencyMillis);
                     }
                   });
         });
@@ -191,6 +201,7 @@ public final class ShardSyncService implements SyncService {
 
   @Override
   public <T> CompletableFuture<T> admitBulkPush(
+      Caller caller,
       @Nullable String team,
       int bodyBytes,
       RequestDeadline deadline,
@@ -198,8 +209,23 @@ public final class ShardSyncService implements SyncService {
     return ApiCalls.runOnLoop(
         loop,
         () ->
-            bulkWrites.submitParse(
-                team, bodyBytes, deadline, queued -> startParse(() -> parse.apply(queued))));
+            redirector.redirectOrEnqueue(
+                caller,
+                team,
+                deadline,
+                waiting ->
+                    bulkWrites.submitParse(
+                        team,
+                        bodyBytes,
+                        waiting,
+                        queued ->
+                            startParse(
+                                () ->
+                                    parse.apply(
+                                        new RequestDeadline(
+                                            queued.arrivalMillis(),
+                                            queued.expiryMillis(),
+                                            deadline.isAbandoned()))))));
   }
 
   private <T> CompletableFuture<T> startParse(Supplier<CompletableFuture<T>> parse) {

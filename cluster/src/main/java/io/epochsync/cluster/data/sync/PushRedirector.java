@@ -1,0 +1,104 @@
+package io.epochsync.cluster.data.sync;
+
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.epochsync.cluster.api.Caller;
+import io.epochsync.cluster.api.RequestDeadline;
+import io.epochsync.cluster.spi.ClusterView;
+import io.epochsync.consensus.runtime.EventLoop;
+import io.epochsync.core.model.TeamRef;
+import io.epochsync.protocol.ApiException;
+import io.epochsync.protocol.ErrorCode;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends the pushes that reach a slow node to their leaders, so that it neither parses nor forwards
+ * them. A device is sent away once in {@link #RETENTION_MILLIS}, so one that reaches only this node
+ * is served when it returns. Owned by the event loop.
+ */
+final class PushRedirector {
+  private static final long RETENTION_MILLIS = 60_000;
+
+  private record Key(String team, String user, String device) {}
+
+  private final EventLoop loop;
+  private final ClusterView view;
+  private final SequencedMap<Key, Long> redirectionMillisByKey = new LinkedHashMap<>();
+
+  PushRedirector(EventLoop loop, ClusterView view) {
+    this.loop = loop;
+    this.view = view;
+  }
+
+  /** Returns the refusal for a push whose first mutation names {@code team}, or null. */
+  @Nullable ApiException tryRedirect(Caller caller, @Nullable String team) {
+    TeamRef target = findRedirectedTeam(caller, team);
+    if (target == null) {
+      return null;
+    }
+    if (redirectionMillisByKey.isEmpty()) {
+      loop.schedule(RETENTION_MILLIS, this::dropOldRedirections);
+    }
+    redirectionMillisByKey.putLast(
+        new Key(target.name(), caller.user(), caller.device()), loop.getMonotonicMillis());
+    return new ApiException(
+        ErrorCode.UNAVAILABLE,
+        "node " + view.getLocalNode() + " is slow, and another node leads team " + team,
+        view.getReplicaNodes(target.partition()).stream().map(view::getClientUrl).toList());
+  }
+
+  /**
+   * Calls {@code enqueue} unless the push is redirected. Its deadline ends early, and the result is
+   * the redirection, if the node becomes slow while the push waits.
+   */
+  <T> CompletableFuture<T> redirectOrEnqueue(
+      Caller caller,
+      @Nullable String team,
+      RequestDeadline deadline,
+      Function<RequestDeadline, CompletableFuture<T>> enqueue) {
+    ApiException redirection = tryRedirect(caller, team);
+    if (redirection != null) {
+      return failedFuture(redirection);
+    }
+    return enqueue
+        .apply(
+            new RequestDeadline(
+                deadline.arrivalMillis(),
+                deadline.expiryMillis(),
+                () ->
+                    deadline.isAbandoned().getAsBoolean()
+                        || findRedirectedTeam(caller, team) != null))
+        .exceptionallyCompose(
+            failure -> {
+              ApiException lateRedirection = tryRedirect(caller, team);
+              return failedFuture(lateRedirection == null ? failure : lateRedirection);
+            });
+  }
+
+  private @Nullable TeamRef findRedirectedTeam(Caller caller, @Nullable String team) {
+    if (team == null || caller.isAdministrator() || !view.isSlow(view.getLocalNode())) {
+      return null;
+    }
+    TeamRef target = view.findCachedTeam(team);
+    return target == null
+            || view.findFasterLeader(target.partition()).isEmpty()
+            || redirectionMillisByKey.containsKey(new Key(team, caller.user(), caller.device()))
+        ? null
+        : target;
+  }
+
+  private void dropOldRedirections() {
+    long expiryMillis = loop.getMonotonicMillis() - RETENTION_MILLIS;
+    while (!redirectionMillisByKey.isEmpty()
+        && redirectionMillisByKey.firstEntry().getValue() <= expiryMillis) {
+      redirectionMillisByKey.pollFirstEntry();
+    }
+    if (!redirectionMillisByKey.isEmpty()) {
+      loop.schedule(RETENTION_MILLIS / 4, this::dropOldRedirections);
+    }
+  }
+}

@@ -1,0 +1,16 @@
+package io.epochsync.cluster.runtime;
+
+/**
+ * The CPU time that a node has recently needed and received.
+ *
+ * @param pressurePermille the time in which the threads that serve requests ran or waited for a
+ *     core, as a share of the node's cores
+ * @param availableMillicores the cores that the process gets when it needs all of them
+ * @param isSaturated whether it needs all of them
+ * @param pausedPermille the share of the time in which the process was stopped
+ */
+public record CpuUsage(
+    int pressurePermille, int availableMillicores, boolean isSaturated, int pausedPermille) {
+  /** The usage of a node that cannot measure it. */
+  public static final CpuUsage UNKNOWN = new CpuUsage(0, 0, false, 0);
+}
