@@ -323,6 +323,25 @@ it("finds a patient's held writes, and leaves a page that has become empty", asy
   await waitForTexts(panel.locator('.key'), firstKeys);
 });
 
+it('shows a slow node with its reason, and its latency beside that of its peers', async () => {
+  const slowReason = 'it gets 0.8 cores, and its peers <b>2.2</b>';
+  await page.route('**/v1/admin/cluster', async (route) => {
+    const status = await (await route.fetch()).json();
+    assert.ok(status.nodes.every(({ history }) => history.length > 0));
+    const sample = { requestMillis: 2500, cpuPressurePercent: 400 };
+    Object.assign(status.nodes[1], sample, { slowReason, history: [sample] });
+    await route.fulfill({ json: status });
+  });
+
+  await getSectionLink('Overview').getByText('1 slow').click();
+
+  await waitForTexts(getPanel('Cluster').locator('td .badge'), ['up', 'slow', 'up']);
+  await getPanel('Cluster').getByText(`Node 1 is slow: ${slowReason}.`).waitFor();
+  const row = getPanel('Cluster').locator('tr', { hasText: 'peak 2500 ms' });
+  assert.equal(await row.locator('path').first().getAttribute('d'), 'M59 1v-1h1V1');
+  await page.unrouteAll({ behavior: 'wait' });
+});
+
 it('fails over from the node that served it, and shows that node as down', async () => {
   cluster.killNode(cluster.urls[0]);
 

@@ -1,12 +1,15 @@
 import { html, nothing } from 'lit-html';
 import { repeat } from 'lit-html/directives/repeat.js';
+import { renderBarChart } from './bar-chart.js';
 import { formatCount } from './format.js';
 import { Poller, renderPanel } from './poller.js';
 import { renderAlert, renderBadge, renderTable, updatePage } from './view.js';
 
 /**
+ * @typedef {{requestMillis: number, cpuPressurePercent: number}} Sample
  * @typedef {{id: number, clientUrl: string, zone: string, mode: string, health: string,
- *   replicaCount: number, leaderCount: number}} ClusterNode
+ *   replicaCount: number, leaderCount: number, slowReason?: string | null,
+ *   history: Sample[]} & Sample} ClusterNode
  * @typedef {{node: number, role: string, appliedIndex: number, lag: number,
  *   waitingFor?: string | null}} Replica
  * @typedef {{id: number, leader: number, teamCount: number, replicas: Replica[]}} Group
@@ -28,7 +31,7 @@ export class ClusterPanel {
     this.#api = api;
   }
 
-  /** Renders nothing while every node is known to be up. */
+  /** Renders nothing while every node is known to be up, and none is slow. */
   renderProblemBadge() {
     const status = this.poller.value;
     if (!status) {
@@ -40,7 +43,11 @@ export class ClusterPanel {
     const downCount = status.nodes.filter(
       ({ mode, health }) => mode !== 'removed' && health !== 'up',
     ).length;
-    return downCount > 0 ? renderBadge('error', `${downCount} not up`) : nothing;
+    if (downCount > 0) {
+      return renderBadge('error', `${downCount} not up`);
+    }
+    const slowCount = status.nodes.filter(({ slowReason }) => slowReason).length;
+    return slowCount > 0 ? renderBadge('warning', `${slowCount} slow`) : nothing;
   }
 
   render() {
@@ -105,7 +112,8 @@ function renderSummary(status) {
       ${clusterId}
     </p>
     ${renderAlert('error', isClosed ? 'The cluster refuses tablets until it is opened after its restore.' : '')}
-    ${warnings.map((warning) => renderAlert('warning', warning))}`;
+    ${warnings.map((warning) => renderAlert('warning', warning))}
+    ${status.nodes.map(({ id, slowReason }) => renderAlert('warning', slowReason ? `Node ${id} is slow: ${slowReason}.` : ''))}`;
 }
 
 /**
@@ -120,10 +128,7 @@ function renderNodeTable({ nodes, partitions }, isStale) {
   }
   return renderTable(nodes, ({ id }) => id, {
     Node: ({ id }) => id,
-    Health: ({ health }) =>
-      isStale
-        ? renderBadge('neutral', 'unknown')
-        : renderBadge(health === 'up' ? 'success' : 'error', health),
+    Health: (node) => (isStale ? renderBadge('neutral', 'unknown') : renderHealth(node)),
     URL: ({ clientUrl }) => clientUrl,
     Zone: ({ zone }) => zone,
     Mode: ({ mode }) => mode,
@@ -131,7 +136,35 @@ function renderNodeTable({ nodes, partitions }, isStale) {
     Leaders: ({ leaderCount }) => leaderCount,
     'Highest lag (entries)': ({ id, health }) =>
       health === 'up' ? (maxLags.get(id) ?? 0) : 'unknown',
+    'Push latency, 5 min': createChartColumn(nodes, 'requestMillis', ' ms'),
+    'CPU pressure, 5 min': createChartColumn(nodes, 'cpuPressurePercent', '%'),
   });
+}
+
+/** @param {ClusterNode} node */
+function renderHealth({ health, slowReason }) {
+  if (health !== 'up') {
+    return renderBadge('error', health);
+  }
+  return slowReason ? renderBadge('warning', 'slow') : renderBadge('success', health);
+}
+
+/**
+ * The charts of all nodes have one scale, so that a slow node stands out.
+ *
+ * @param {ClusterNode[]} nodes
+ * @param {keyof Sample} metric
+ * @param {string} unit
+ */
+function createChartColumn(nodes, metric, unit) {
+  const listValues = (/** @type {ClusterNode} */ { history }) =>
+    history.map((sample) => sample[metric]);
+  const findPeak = (/** @type {ClusterNode} */ node) => Math.max(0, ...listValues(node));
+  const peak = Math.max(...nodes.map(findPeak));
+  return (/** @type {ClusterNode} */ node) =>
+    html`${node.health === 'up' ? `${node[metric]}${unit}` : 'unknown'}
+      <small class="hint">peak ${findPeak(node)}${unit}</small>
+      ${renderBarChart(listValues(node), peak)}`;
 }
 
 /**

@@ -1,4 +1,5 @@
 import { html } from 'lit-html';
+import { CHART_LENGTH, renderBarChart } from './bar-chart.js';
 import { formatCount } from './format.js';
 import { Poller, renderPanel } from './poller.js';
 import { renderBadge } from './view.js';
@@ -8,7 +9,6 @@ import { renderBadge } from './view.js';
  * @typedef {{timeMillis: number, series: Series}} Sample
  */
 
-const HISTORY_LENGTH = 60;
 const SCRAPE_TIMEOUT_MILLIS = 5000;
 const RESYNC_PATTERN = /^epochsync_resyncs_total\{reason="(\w+)"\}$/;
 const NUMBER_FORMAT = new Intl.NumberFormat('en', {
@@ -59,7 +59,7 @@ export class StormPanel {
         0,
       ),
     );
-    this.#history = [...this.#history, values].slice(-HISTORY_LENGTH);
+    this.#history = [...this.#history, values].slice(-CHART_LENGTH);
     return { history: this.#history, samples: [...samples.values()], nodeCount: urls.length };
   }
 
@@ -122,16 +122,12 @@ function computeFigure(name, { timeMillis, series }, previous) {
  */
 function renderFigure(label, values) {
   const peak = Math.max(...values);
-  const bars = values.map(
-    (value, index) => `M${HISTORY_LENGTH - values.length + index} 1v${-value / (peak || 1)}h1V1`,
-  );
+
   return html`<figure aria-label=${label}>
     <p class="hint">${label}</p>
     <strong>${NUMBER_FORMAT.format(values.at(-1) ?? 0)}</strong>
     <small class="hint">peak ${NUMBER_FORMAT.format(peak)}</small>
-    <svg viewBox="0 0 ${HISTORY_LENGTH} 1" preserveAspectRatio="none" aria-hidden="true">
-      <path d=${bars.join('')}></path>
-    </svg>
+    ${renderBarChart(values, peak)}
   </figure>`;
 }
 
