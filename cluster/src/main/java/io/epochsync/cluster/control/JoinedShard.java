@@ -12,8 +12,10 @@ import io.epochsync.cluster.control.state.ShardStateCache;
 import io.epochsync.cluster.runtime.NodeStatistics;
 import io.epochsync.cluster.spi.ClusterView;
 import io.epochsync.cluster.spi.DataPlane;
+import io.epochsync.consensus.RaftGroup;
 import io.epochsync.consensus.RaftHost;
 import io.epochsync.consensus.runtime.EventLoop;
+import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.store.StoreProvider;
 import java.util.List;
 import java.util.Set;
@@ -22,6 +24,9 @@ import java.util.stream.Stream;
 
 /** The replicas and the data plane of one shard. Owned by the shard's loop. */
 final class JoinedShard {
+  /** A leader that misses the release of a lease waits for its end. */
+  private static final long RELEASE_TIMEOUT_MILLIS = 300;
+
   private final EventLoop loop;
   private final RaftHost host;
   private final StoreProvider stores;
@@ -156,7 +161,30 @@ final class JoinedShard {
         .transferLeaders(timeoutMillis)
         .thenCompose(
             _ -> replicas.saveCheckpoints(Math.max(0, deadlineMillis - loop.getMonotonicMillis())))
-        .thenCompose(_ -> replicas.close())
+        .thenCompose(_ -> closeReplicas())
         .thenCompose(_ -> host.close());
+  }
+
+  private CompletableFuture<?> closeReplicas() {
+    List<Integer> partitions =
+        replicas.createReports().stream()
+            .map(ReplicaReport::group)
+            .filter(group -> group != RaftHost.CONTROLLER_GROUP)
+            .filter(
+                group ->
+                    !List.of(RaftGroup.NO_LEADER, view.getLocalNode())
+                        .contains(replicas.getLeaderNode(group)))
+            .toList();
+    return replicas
+        .close()
+        .thenCompose(
+            _ ->
+                CompletableFuture.anyOf(
+                    CompletableFuture.allOf(
+                            partitions.stream()
+                                .map(dataPlane::releaseLease)
+                                .toArray(CompletableFuture<?>[]::new))
+                        .exceptionally(_ -> null),
+                    Futures.completeAfter(loop, RELEASE_TIMEOUT_MILLIS, true)));
   }
 }

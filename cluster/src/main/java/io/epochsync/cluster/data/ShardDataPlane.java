@@ -124,6 +124,7 @@ final class ShardDataPlane implements DataPlane {
           ImportPreview.CHECK_FILL,
           LeaseGrantor.REQUEST_LEASE,
           LeaseGrantor.AWAIT_FENCE,
+          LeaseGrantor.RELEASE_LEASE,
           FenceTracker.NOTIFY,
           Directories.READ_PATIENTS,
           Directories.READ_USER_LISTING,
@@ -346,6 +347,7 @@ final class ShardDataPlane implements DataPlane {
   private void startTasks() {
     CALLS.forEach(router::register);
     GateRequest.registerHandler(rpc, replicas);
+    LeaseGrantor.registerHandler(rpc, replicas);
     new OldDiskCheck(rpc, view).registerHandler();
     new CheckpointScheduler(loop, host, config, replicas, caches, backlog, bulkLoad, decisions)
         .schedule();
@@ -475,6 +477,11 @@ final class ShardDataPlane implements DataPlane {
   @Override
   public void updateCapacities(List<NodeCapacity.Report> changes) {
     shortages.updateCapacities(changes);
+  }
+
+  @Override
+  public CompletableFuture<?> releaseLease(int partition) {
+    return LeaseGrantor.requestRelease(router, partition, view.getLocalNode());
   }
 
   @Override

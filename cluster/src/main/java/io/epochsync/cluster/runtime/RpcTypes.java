@@ -14,6 +14,12 @@ public final class RpcTypes {
   /** Returns the receiver's replicas and their conditions. It needs no controller. */
   public static final int LIST_REPLICAS = 19;
 
+  /** Tells a leader that a stopping node has closed its replica. */
+  public static final int RELEASE_LEASE = 210;
+
+  /** Returns who may hold a lease from a term that the receiver has led. */
+  public static final int LIST_LEASE_HOLDERS = 211;
+
   /** Succeeds when the receiver has stored all that the controller had committed. */
   public static final int SYNCHRONIZE_CACHE = 23;
 

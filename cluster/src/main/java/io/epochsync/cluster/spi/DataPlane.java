@@ -104,6 +104,13 @@ public interface DataPlane {
   /** Takes the changes of other nodes' capacities. Each answer to a heartbeat calls this method. */
   default void updateCapacities(List<NodeCapacity.Report> changes) {}
 
+  /**
+   * Tells the leader that this node has closed its replica, so that no fence waits for its lease.
+   */
+  default CompletableFuture<?> releaseLease(int partition) {
+    return CompletableFuture.allOf();
+  }
+
   default boolean leadsPartition(int partition) {
     return false;
   }

@@ -6,6 +6,8 @@ import io.epochsync.cluster.runtime.RpcTypes;
 import io.epochsync.consensus.PeerRpc;
 import io.epochsync.core.model.PartitionTable;
 import io.epochsync.core.model.RecordCodec;
+import io.epochsync.protocol.ByteReader;
+import io.epochsync.protocol.ByteWriter;
 import java.util.concurrent.CompletableFuture;
 
 /** Asks a node to report when it can send no data that was removed up to log {@code index}. */
@@ -15,16 +17,24 @@ public record GateRequest(int partition, long index) {
   public static void registerHandler(PeerRpc rpc, PartitionTable<PartitionReplica> replicas) {
     rpc.registerHandler(
         RpcTypes.AWAIT_GATE,
-        (_, bytes) -> CODEC.decode(bytes).serve(replicas).thenApply(_ -> new byte[0]));
+        (_, bytes) ->
+            CODEC
+                .decode(bytes)
+                .serve(replicas)
+                .thenApply(hasReplica -> new ByteWriter(1).writeBoolean(hasReplica).toByteArray()));
   }
 
-  CompletableFuture<?> send(PeerRpc rpc, int node, long timeoutMillis) {
-    return rpc.call(node, partition, RpcTypes.AWAIT_GATE, CODEC.encode(this), timeoutMillis);
+  /** Returns whether {@code node} has a replica of the partition. */
+  CompletableFuture<Boolean> send(PeerRpc rpc, int node, long timeoutMillis) {
+    return rpc.call(node, partition, RpcTypes.AWAIT_GATE, CODEC.encode(this), timeoutMillis)
+        .thenApply(bytes -> new ByteReader(bytes).readBoolean());
   }
 
   /** A replica that opens later needs a new lease, whose grant includes {@code index}. */
-  private CompletableFuture<?> serve(PartitionTable<PartitionReplica> replicas) {
+  private CompletableFuture<Boolean> serve(PartitionTable<PartitionReplica> replicas) {
     PartitionReplica replica = replicas.get(partition);
-    return replica == null ? completedFuture(PartitionCall.EMPTY) : replica.gate.awaitClear(index);
+    return replica == null
+        ? completedFuture(false)
+        : replica.gate.awaitClear(index).thenApply(_ -> true);
   }
 }

@@ -62,6 +62,7 @@ public final class PartitionReplica implements DataPlane.Replica, PartitionListe
   private final PartitionStateMachine stateMachine;
   private @Nullable RaftGroup group;
   private @Nullable PartitionLeader leadership;
+  private @Nullable LeaseGrantor formerGrantor;
   private @Nullable String digestMismatch;
   private long loadCounter;
   private boolean isClosed;
@@ -294,6 +295,11 @@ public final class PartitionReplica implements DataPlane.Replica, PartitionListe
         : Optional.empty();
   }
 
+  /** Returns the closed grantor of the last term that this replica has led, or null. */
+  @Nullable LeaseGrantor getFormerGrantor() {
+    return formerGrantor;
+  }
+
   void setDigestMismatch(@Nullable String description) {
     digestMismatch = description;
     watchers.wakeAll();
@@ -304,6 +310,7 @@ public final class PartitionReplica implements DataPlane.Replica, PartitionListe
     leadership = null;
     if (previous != null) {
       previous.close();
+      formerGrantor = previous.leases;
       getState().discardPendingDecisions();
     }
     if (isLeader && group != null && !isClosed) {
