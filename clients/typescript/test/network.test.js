@@ -132,6 +132,53 @@ for (const [status, expectedUrl] of [
   });
 }
 
+it('starts a watch only 3 s after the last keepalive, and reads the deferred response', async (context) => {
+  const encoder = new TextEncoder();
+  const watchUrls = [];
+  let envelope;
+  const fetch = async (url, request) => {
+    if (url.includes('/health/peer')) {
+      watchUrls.push(url);
+      return Response.json({ status: 'live' });
+    }
+    if (url.endsWith('/pull') && envelope === undefined) {
+      assert.match(request.headers.Accept, /application\/vnd\.epochsync\.deferred/);
+      return new Response(new ReadableStream({ start: (controller) => (envelope = controller) }), {
+        status: 202,
+        headers: { 'Content-Type': 'application/vnd.epochsync.deferred' },
+      });
+    }
+    assert.doesNotMatch(url, /pull$/);
+    return DEFAULT_HANDLERS[url.split('/').at(-1)](request);
+  };
+  const client = await openClient(context, {}, { baseUrls: NODE_URLS, fetch });
+  context.mock.timers.enable({ apis: ['setInterval'] });
+  const sync = client.sync();
+  await waitUntil(() => assert.ok(envelope));
+
+  for (let count = 0; count < 4; count++) {
+    context.mock.timers.tick(2_000);
+    envelope.enqueue(encoder.encode('\n'));
+    await sleep(1);
+  }
+  assert.deepEqual(watchUrls, []);
+  context.mock.timers.tick(3_000);
+  await waitUntil(() => assert.equal(watchUrls.length, 1));
+  const page = DEFAULT_HANDLERS.pull();
+  const head = `HTTP/1.1 200 OK\r\ncontent-type: ${page.headers.get('Content-Type')}\r\n\r\n`;
+  envelope.enqueue(encoder.encode(head.slice(0, 20)));
+  envelope.enqueue(
+    Uint8Array.from([
+      ...encoder.encode(head.slice(20)),
+      ...new Uint8Array(await page.arrayBuffer()),
+    ]),
+  );
+  envelope.close();
+  await sync;
+
+  assert.ok(await client.getPatient(PATIENT));
+});
+
 it('opens a stream at the leader, and cancels it when it is silent', async (context) => {
   const events = [];
   const handlers = {

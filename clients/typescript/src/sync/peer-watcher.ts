@@ -4,18 +4,21 @@ import { parseObject } from '../protocol/json-text.js';
 import { createRequestOptions } from './fetch-support.js';
 import type { Topology } from './topology.js';
 
-const SHORT_REQUEST_SILENCE_MILLIS = 5_000;
-/** A busy node queues these, and each watch costs another node a TLS handshake. */
-const BULK_REQUEST_SILENCE_MILLIS = 11_000;
-const MIN_BULK_BODY_BYTES = 1_024;
+/** A node that runs sends a keepalive in this time, so a waiting request starts no watch. */
+const POST_SILENCE_MILLIS = 3_000;
+/** The first request of a sync waits for its TLS handshake, which has no keepalives. */
+const GET_SILENCE_MILLIS = 5_000;
+/** A stream that waits for its next page gets an empty one every 10 s. */
+const BODY_SILENCE_MILLIS = 11_000;
 /** A node responds to a watch within about 15 s. */
 const TIMEOUT_MILLIS = 20_000;
 
 /** Returns the silence after each of which a request starts a watch. */
-export function getSilenceMillis(isPull: boolean, bodyBytes: number): number {
-  return isPull || bodyBytes >= MIN_BULK_BODY_BYTES
-    ? BULK_REQUEST_SILENCE_MILLIS
-    : SHORT_REQUEST_SILENCE_MILLIS;
+export function getSilenceMillis(isPost: boolean, expectsKeepalives: boolean): number {
+  if (!isPost) {
+    return GET_SILENCE_MILLIS;
+  }
+  return expectsKeepalives ? POST_SILENCE_MILLIS : BODY_SILENCE_MILLIS;
 }
 
 /**
@@ -32,26 +35,38 @@ export class PeerWatcher {
     private readonly signal: AbortSignal,
   ) {}
 
-  /** Returns `result`, or throws the result of `createError` if `baseUrl` becomes unreachable. */
+  /**
+   * Returns the result of `start`, or throws that of `createError` if `baseUrl` becomes unreachable.
+   * `start` gets a function that ends the current silence.
+   */
   async awaitWhileReachable<T>(
-    result: Promise<T>,
+    start: (onKeepalive: () => void) => Promise<T>,
     baseUrl: string,
     silenceMillis: number,
     createError: () => Error,
   ): Promise<T> {
     let timer: ReturnType<typeof setInterval> | undefined;
+    let hasEnded = false;
     try {
       return await new Promise<T>((resolve, reject) => {
-        result.then(resolve, reject);
-        timer = setInterval(() => {
-          void this.watchNode(baseUrl).then((isUnreachable) => {
-            if (isUnreachable) {
-              reject(createError());
-            }
-          });
-        }, silenceMillis);
+        const restartTimer = (): void => {
+          clearInterval(timer);
+          if (hasEnded) {
+            return;
+          }
+          timer = setInterval(() => {
+            void this.watchNode(baseUrl).then((isUnreachable) => {
+              if (isUnreachable && !hasEnded) {
+                reject(createError());
+              }
+            });
+          }, silenceMillis);
+        };
+        restartTimer();
+        start(restartTimer).then(resolve, reject);
       });
     } finally {
+      hasEnded = true;
       clearInterval(timer);
     }
   }

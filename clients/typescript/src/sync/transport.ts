@@ -15,9 +15,10 @@ import type { WritePolicy } from '../protocol/write-policy.js';
 import { PAGES_MEDIA_RANGE, PAGES_MEDIA_TYPE, readPages } from '../protocol/page-reader.js';
 import { decodeResults, PushEncoder, PUSH_MEDIA_TYPE, RESULT_STATUSES } from '../protocol/push.js';
 import { decodeUtf8 } from '../protocol/utf8.js';
-import { createBodyReader, createRequestOptions, hasBodyStream } from './fetch-support.js';
+import { createRequestOptions, hasBodyStream } from './fetch-support.js';
 import type { BodyReader } from './fetch-support.js';
 import { batchPages } from './page-batches.js';
+import { DEFERRED_MEDIA_TYPE, openResponse, type ResponseHead } from './deferred-response.js';
 import { getSilenceMillis, PeerWatcher } from './peer-watcher.js';
 import { SLOW_LINK_PAGE_BYTES } from './size-limit.js';
 import type { RequestBatch } from './size-limit.js';
@@ -383,7 +384,12 @@ export class Transport {
     const { signal } = controller;
     const url = `${baseUrl}/v1/${path}`;
     let reader: BodyReader | undefined;
-    const awaitNetwork = async <T>(start: () => Promise<T>, extraMillis = 0): Promise<T> => {
+    let connection: BodyReader | undefined;
+    const mediaRange = mediaType === PAGES_MEDIA_TYPE ? PAGES_MEDIA_RANGE : mediaType;
+    const awaitNetwork = async <T>(
+      start: (onKeepalive: () => void) => Promise<T>,
+      extraMillis = 0,
+    ): Promise<T> => {
       throwIfAborted(signal);
       const timeoutMillis = config.requestTimeoutMillis + extraMillis;
       const isResponseTruncated = reader !== undefined;
@@ -391,31 +397,32 @@ export class Transport {
       const errorOptions = {
         isResponseTruncated: isResponseTruncated || !this.context.hasStreamingFetch,
       };
-      const result = runAsPromise(start).catch((cause: unknown) => {
+      const reportFailure = (cause: unknown): never => {
         // A healthy node resets a response whose unsent bytes hold revoked data.
         if (!isResponseTruncated && !signal.aborted) {
           topology.recordNoAnswer(baseUrl);
         }
         throw new NetworkError(`request to ${url} failed`, { cause, ...errorOptions });
-      });
+      };
       const abandonNode =
         (message: string, isTimeout = false) =>
         (): Error => {
           topology.recordNoAnswer(baseUrl);
           return new NetworkError(message, { ...errorOptions, isTimeout });
         };
-      const timedResult = awaitWithTimeout(
-        result,
-        timeoutMillis,
-        abandonNode(`${url} sent nothing for ${timeoutMillis} ms`, true),
-        signal,
-      );
+      const startWithTimeout = (onKeepalive: () => void): Promise<T> =>
+        awaitWithTimeout(
+          runAsPromise(() => start(onKeepalive)).catch(reportFailure),
+          timeoutMillis,
+          abandonNode(`${url} sent nothing for ${timeoutMillis} ms`, true),
+          signal,
+        );
       const value = await (follow && isResponseTruncated
-        ? timedResult
+        ? startWithTimeout(() => undefined)
         : this.peerWatcher.awaitWhileReachable(
-            timedResult,
+            startWithTimeout,
             baseUrl,
-            getSilenceMillis(mediaType === PAGES_MEDIA_TYPE, body?.length ?? 0),
+            getSilenceMillis(Boolean(body), this.context.hasStreamingFetch && !isResponseTruncated),
             abandonNode(`the cluster cannot reach ${baseUrl}`),
           ));
       topology.recordAnswer(baseUrl);
@@ -433,7 +440,9 @@ export class Transport {
         ...(token !== null && {
           Authorization: createAuthorization(token ?? (await this.getOwnerToken(signal))),
         }),
-        Accept: mediaType === PAGES_MEDIA_TYPE ? PAGES_MEDIA_RANGE : mediaType,
+        Accept: this.context.hasStreamingFetch
+          ? `${mediaRange}, ${DEFERRED_MEDIA_TYPE}`
+          : mediaRange,
         'Epochsync-Client': CLIENT_NAME,
         ...(history !== undefined && { [HISTORY_HEADER]: history }),
         ...(body && {
@@ -442,23 +451,22 @@ export class Transport {
         }),
       };
       onSend?.();
-      const response = await awaitNetwork(
-        () =>
-          config.fetch(url, {
-            method: method ?? (body ? 'POST' : 'GET'),
-            headers,
-            body: body ?? null,
-            ...createRequestOptions(signal),
-          }),
-        uploadMillis,
-      );
-      this.context.hasStreamingFetch = hasBodyStream(response);
-      reader = createBodyReader(response);
+      const { head: response, body: bodyReader } = await awaitNetwork(async (onKeepalive) => {
+        const received = await config.fetch(url, {
+          method: method ?? (body ? 'POST' : 'GET'),
+          headers,
+          body: body ?? null,
+          ...createRequestOptions(signal),
+        });
+        this.context.hasStreamingFetch = hasBodyStream(received);
+        return openResponse(received, (opened) => (connection = opened), onKeepalive);
+      }, uploadMillis);
+      reader = bodyReader;
       await this.context.recordResponse(
         response.headers.get(HISTORY_HEADER),
         response.headers.get('Date'),
       );
-      if (!response.ok) {
+      if (response.status < 200 || response.status > 299) {
         throw parseProblem(url, response, await readText(readChunks()));
       }
       // A captive portal answers every request with 200 and a page of its own.
@@ -476,7 +484,7 @@ export class Transport {
       throw error;
     } finally {
       this.controllers.delete(controller);
-      reader?.cancel().catch(() => undefined);
+      connection?.cancel().catch(() => undefined);
       controller.abort();
     }
   }
@@ -547,7 +555,7 @@ function parseObjects(text: string, name: string): Record<string, unknown>[] {
   return elements;
 }
 
-function parseProblem(url: string, response: Response, text: string): Error {
+function parseProblem(url: string, response: ResponseHead, text: string): Error {
   const { code, detail, replicas } = parseObject(text);
   const retryAfterMillis = parseRetryAfterMillis(response.headers);
   if (typeof code !== 'string') {

@@ -321,7 +321,7 @@ abstract class RequestLoop {
     private final String baseUrl;
     private final boolean acceptsPages;
     private final long uploadMillis;
-    private final long watchSilenceMillis;
+    private final long headSilenceMillis;
     private final PageReader pageReader = new PageReader();
     private final ByteWriter body = new ByteWriter();
     private @Nullable Cancellable request;
@@ -337,6 +337,7 @@ abstract class RequestLoop {
     private @Nullable Long dateMillis;
     private @Nullable Backlog backlog;
     private volatile long lastActivityMillis = context.getMonotonicMillis();
+    private volatile long lastKeepaliveMillis = lastActivityMillis;
 
     /** When the request was sent, on both clocks, because the monotonic one stops during sleep. */
     private volatile long sentMillis = context.getMonotonicMillis();
@@ -347,7 +348,7 @@ abstract class RequestLoop {
       this.baseUrl = baseUrl;
       this.acceptsPages = acceptsPages;
       uploadMillis = bufferedBytes / MIN_UPLOAD_BYTES_PER_MILLI;
-      watchSilenceMillis = PeerWatcher.getTabletSilenceMillis(acceptsPages, bufferedBytes);
+      headSilenceMillis = PeerWatcher.getTabletSilenceMillis(bufferedBytes);
     }
 
     @Override
@@ -356,6 +357,11 @@ abstract class RequestLoop {
       sentMillis = context.getMonotonicMillis();
       sentWallMillis = context.runtime.scheduler().getWallClockMillis();
       recordActivity();
+    }
+
+    @Override
+    public void onKeepalive() {
+      lastKeepaliveMillis = context.getMonotonicMillis();
     }
 
     @Override
@@ -540,11 +546,16 @@ abstract class RequestLoop {
         abandonNode("request to " + baseUrl + " received nothing for " + timeoutMillis + " ms");
         return;
       }
-      long watchDelayMillis = watchSilenceMillis - silenceMillis % watchSilenceMillis;
+      // A keepalive shows that the node runs, but not that the request makes progress.
+      long nodeSilenceMillis =
+          Math.min(silenceMillis, context.getMonotonicMillis() - lastKeepaliveMillis);
+      long watchSilenceMillis =
+          status == Problem.NO_RESPONSE ? headSilenceMillis : PeerWatcher.BODY_SILENCE_MILLIS;
+      long watchDelayMillis = watchSilenceMillis - nodeSilenceMillis % watchSilenceMillis;
       timer =
           context.startTimer(
               Math.min(timeoutMillis - silenceMillis, watchDelayMillis), this::checkTimeout);
-      if (silenceMillis >= watchSilenceMillis && !isWaitingForEvents()) {
+      if (nodeSilenceMillis >= watchSilenceMillis && !isWaitingForEvents()) {
         context.peerWatcher.watchNode(baseUrl, route.getReplicas()).thenAccept(this::finishWatch);
       }
     }

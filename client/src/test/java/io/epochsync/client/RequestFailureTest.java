@@ -261,7 +261,7 @@ final class RequestFailureTest extends ScriptedClientTest {
   void leavesSilentNodeWhenPeerCannotReachIt() {
     writePulse(72);
     startFollowing();
-    scheduler.advance(5_000);
+    scheduler.advance(3_000);
     assertThat(transport.getOpen(WATCH).request.baseUrl()).isEqualTo("follower");
     transport.getOpen(WATCH).respond(200, "{'status':'unreachable'}");
     assertThat(measureDelayMillis(PUSH)).isLessThan(1_000);
@@ -280,6 +280,35 @@ final class RequestFailureTest extends ScriptedClientTest {
     assertThat(transport.getOpen(PUSH)).isSameAs(push);
     client.close();
     assertThat(transport.listOpen(WATCH)).isEmpty();
+  }
+
+  @Test
+  void keepalivesPreventAWatchButNotTheTimeout() {
+    startFollowing();
+    ManualTransport.Exchange pull = transport.getOpen(PULL);
+    for (int count = 0; count < 9; count++) {
+      scheduler.advance(2_000);
+      pull.handler.onKeepalive();
+    }
+    assertThat(transport.listOpen(WATCH)).isEmpty();
+    assertThat(transport.getOpen(PULL)).isSameAs(pull);
+
+    scheduler.advance(2_500);
+
+    assertThat(transport.listOpen(PULL)).doesNotContain(pull);
+  }
+
+  @Test
+  void watchStartsThreeSecondsAfterTheLastKeepalive() {
+    startFollowing();
+    scheduler.advance(2_000);
+    transport.getOpen(PULL).handler.onKeepalive();
+    scheduler.advance(2_900);
+    assertThat(transport.listOpen(WATCH)).isEmpty();
+
+    scheduler.advance(100);
+
+    assertThat(transport.listOpen(WATCH)).hasSize(1);
   }
 
   @Test

@@ -30,7 +30,10 @@ final class SlowNodePushTest {
 
   @Test
   void waitingBulkPushIsReturnedWithItsNewLeader() {
-    scenario.overloadNode(slowNode, 60_000);
+    // Each of these occupies the window for half a second.
+    for (int count = 0; count < 16; count++) {
+      OverloadInjector.overloadNode(scenario.cluster, slowNode, 60_000, 0);
+    }
     scenario.scheduler.runFor(100);
     CompletableFuture<List<MutationResult>> push = pushRecords(slowNode, 200);
     scenario.scheduler.runFor(100);

@@ -209,7 +209,7 @@ public final class LoadContext {
   private static long getSilenceMillis(Request request) {
     return request.path().startsWith("/v1/admin/")
         ? PeerWatcher.ADMIN_SILENCE_MILLIS
-        : PeerWatcher.getTabletSilenceMillis(request.pageStream() != null, request.body().length);
+        : PeerWatcher.getTabletSilenceMillis(request.body().length);
   }
 
   private static String describeFailure(String baseUrl, Request request, String detail) {

@@ -2,8 +2,10 @@ package io.epochsync.bench.net;
 
 import static java.util.Objects.requireNonNull;
 
+import io.epochsync.client.routing.PeerWatcher;
 import io.epochsync.client.wire.ResponseDecoder;
 import io.epochsync.protocol.ByteWriter;
+import io.epochsync.protocol.DeferredResponse;
 import io.epochsync.protocol.Frame;
 import io.epochsync.protocol.MalformedDataException;
 import io.netty.buffer.ByteBufUtil;
@@ -12,11 +14,13 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
+import io.netty.handler.codec.http.DefaultHttpResponse;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
@@ -34,6 +38,13 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   /** Twice the interval at which a server sends an empty page on an idle stream. */
   private static final long READ_TIMEOUT_MICROS = 30_000_000;
 
+  private static final String ACCEPT_ANY = "*/*, " + DeferredResponse.MEDIA_TYPE;
+  private static final String ACCEPT_PAGES =
+      Frame.BUNDLES_MEDIA_RANGE + ", " + DeferredResponse.MEDIA_TYPE;
+
+  /** A check outlives its exchange, and must not be late for the next one's watch. */
+  private static final long MAX_CHECK_DELAY_MICROS = 3_000_000;
+
   private final Channel channel;
   private final RunClock clock;
   private final Consumer<Request> successListener;
@@ -48,6 +59,11 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     final CompletableFuture<Response> result = new CompletableFuture<>();
     final ByteWriter body = new ByteWriter();
     @Nullable HttpResponse head;
+
+    /** Null unless the real head is still to arrive in an envelope. */
+    @Nullable DeferredResponse deferred;
+
+    long lastKeepaliveMicros = Long.MIN_VALUE;
 
     Exchange(Request request, NodeWatch watch) {
       this.request = request;
@@ -88,10 +104,19 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
       fail("unexpected or incomplete HTTP response: " + message.decoderResult());
       return;
     }
-    lastActivityMicros = clock.getMicros();
     if (message instanceof HttpResponse head) {
-      current.head = head;
+      if (DeferredResponse.isEnvelope(
+          head.status().code(), head.headers().get(HttpHeaderNames.CONTENT_TYPE))) {
+        current.deferred = new DeferredResponse();
+      } else {
+        current.head = head;
+      }
     }
+    if (!readDeferredHead(current, message)) {
+      current.lastKeepaliveMicros = clock.getMicros();
+      return;
+    }
+    lastActivityMicros = clock.getMicros();
     if (message instanceof HttpContent content) {
       HttpResponse head = requireNonNull(current.head);
       ObjLongConsumer<ByteBuffer> pageStream = current.request.pageStream();
@@ -122,6 +147,26 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     fail(cause.toString());
   }
 
+  /** Returns whether {@code current} has its real head, which {@code message} may complete. */
+  private static boolean readDeferredHead(Exchange current, HttpObject message) {
+    DeferredResponse deferred = current.deferred;
+    if (deferred != null && message instanceof HttpContent content) {
+      ByteBuffer input = content.content().nioBuffer();
+      if (deferred.readHead(input)) {
+        content.content().skipBytes(content.content().readableBytes() - input.remaining());
+        HttpResponse head =
+            new DefaultHttpResponse(
+                HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(deferred.getStatus()));
+        deferred.getHeaders().forEach(head.headers()::set);
+        current.head = head;
+        current.deferred = null;
+      } else if (content instanceof LastHttpContent) {
+        throw new MalformedDataException("a deferred response ended before its head");
+      }
+    }
+    return current.deferred == null;
+  }
+
   private void startExchange(Exchange started) {
     exchange = started;
     if (!(channel.isActive() && channel.remoteAddress() instanceof InetSocketAddress address)) {
@@ -145,9 +190,9 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     if (!request.token().isEmpty()) {
       message.headers().set(HttpHeaderNames.AUTHORIZATION, "Bearer " + request.token());
     }
-    if (request.pageStream() != null) {
-      message.headers().set(HttpHeaderNames.ACCEPT, Frame.BUNDLES_MEDIA_RANGE);
-    }
+    message
+        .headers()
+        .set(HttpHeaderNames.ACCEPT, request.pageStream() == null ? ACCEPT_ANY : ACCEPT_PAGES);
     lastActivityMicros = clock.getMicros();
     channel
         .writeAndFlush(message)
@@ -174,12 +219,24 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
       fail("no byte was received for " + READ_TIMEOUT_MICROS / 1_000_000 + " s");
       return;
     }
-    long watchMicros = 1000 * current.watch.silenceMillis();
+    long nodeSilenceMicros =
+        clock.getMicros() - Math.max(lastActivityMicros, current.lastKeepaliveMicros);
+    long watchMicros =
+        1000
+            * Math.max(
+                current.watch.silenceMillis(),
+                current.head == null ? 0 : PeerWatcher.BODY_SILENCE_MILLIS);
     long delayMicros =
-        Math.min(READ_TIMEOUT_MICROS - silenceMicros, watchMicros - silenceMicros % watchMicros);
+        Math.min(
+            READ_TIMEOUT_MICROS - silenceMicros, watchMicros - nodeSilenceMicros % watchMicros);
     timeoutCheck =
-        channel.eventLoop().schedule(this::checkTimeout, delayMicros, TimeUnit.MICROSECONDS);
-    if (silenceMicros >= watchMicros) {
+        channel
+            .eventLoop()
+            .schedule(
+                this::checkTimeout,
+                Math.min(MAX_CHECK_DELAY_MICROS, delayMicros),
+                TimeUnit.MICROSECONDS);
+    if (nodeSilenceMicros >= watchMicros) {
       current.watch.runOnFailure(
           () -> channel.eventLoop().execute(() -> fail("the cluster cannot reach the node")));
     }

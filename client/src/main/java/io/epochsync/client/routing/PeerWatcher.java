@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.epochsync.client.wire.RequestEncoder;
 import io.epochsync.client.wire.ResponseDecoder;
+import io.epochsync.protocol.DeferredResponse;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,12 +16,14 @@ import java.util.concurrent.CompletableFuture;
  * node share one watch. Thread-safe.
  */
 public final class PeerWatcher {
-  private static final long SHORT_REQUEST_SILENCE_MILLIS = 5_000;
+  /** A node that runs sends a keepalive in this time, so a waiting request starts no watch. */
+  private static final long POST_SILENCE_MILLIS = DeferredResponse.INTERVAL_MILLIS + 1_000;
 
-  /** A busy node queues these, and each watch costs another node a TLS handshake. */
-  private static final long BULK_REQUEST_SILENCE_MILLIS = 11_000;
+  /** The first request of a sync waits for its TLS handshake, which has no keepalives. */
+  private static final long GET_SILENCE_MILLIS = 5_000;
 
-  private static final int MIN_BULK_BODY_BYTES = 1_024;
+  /** A stream that waits for its next page gets an empty one every 10 s. */
+  public static final long BODY_SILENCE_MILLIS = 11_000;
 
   /** Administrators are few, so their watches cost little, and a revoke is urgent. */
   public static final long ADMIN_SILENCE_MILLIS = 1_000;
@@ -41,11 +44,12 @@ public final class PeerWatcher {
     this.sender = sender;
   }
 
-  /** Returns the silence after each of which a tablet's request starts a watch. */
-  public static long getTabletSilenceMillis(boolean isPull, int bodyBytes) {
-    return isPull || bodyBytes >= MIN_BULK_BODY_BYTES
-        ? BULK_REQUEST_SILENCE_MILLIS
-        : SHORT_REQUEST_SILENCE_MILLIS;
+  /**
+   * Returns the silence after each of which a tablet's request starts a watch, until its response
+   * begins.
+   */
+  public static long getTabletSilenceMillis(int bodyBytes) {
+    return bodyBytes > 0 ? POST_SILENCE_MILLIS : GET_SILENCE_MILLIS;
   }
 
   /**

@@ -1,9 +1,13 @@
 package io.epochsync.client.runtime;
 
 import io.epochsync.protocol.Backlog;
+import io.epochsync.protocol.DeferredResponse;
+import io.epochsync.protocol.MalformedDataException;
 import io.epochsync.protocol.PullRequest;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.ProtocolException;
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
@@ -16,6 +20,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.X509TrustManager;
 import okhttp3.Call;
+import okhttp3.Headers;
 import okhttp3.MediaType;
 import okhttp3.OkHttpClient;
 import okhttp3.RequestBody;
@@ -76,12 +81,12 @@ public final class HttpTransport implements Transport {
   }
 
   /** Converts a date, which a proxy can send, to seconds by the clock of its sender. */
-  private static @Nullable String readRetryAfter(Response response) {
-    Date retryDate = response.headers().getDate("Retry-After");
+  private static @Nullable String readRetryAfter(Headers headers) {
+    Date retryDate = headers.getDate("Retry-After");
     if (retryDate == null) {
-      return response.header("Retry-After");
+      return headers.get("Retry-After");
     }
-    Date responseDate = response.headers().getDate("Date");
+    Date responseDate = headers.getDate("Date");
     Instant now = responseDate == null ? Instant.now() : responseDate.toInstant();
     return Long.toString(Math.max(0, now.until(retryDate.toInstant(), ChronoUnit.SECONDS)));
   }
@@ -120,6 +125,7 @@ public final class HttpTransport implements Transport {
   private final class Exchange implements Runnable, Cancellable {
     private final Request request;
     private final ResponseHandler handler;
+    private final byte[] array = new byte[READ_BUFFER_BYTES];
     private volatile @Nullable Call call;
     private volatile boolean isCancelled;
 
@@ -152,29 +158,66 @@ public final class HttpTransport implements Transport {
         return;
       }
       try (Response response = newCall.execute()) {
-        String history = response.header(PullRequest.HISTORY_HEADER);
-        if (history != null) {
-          handler.onHistory(history);
-        }
-        String backlog = response.header(Backlog.HEADER);
-        if (backlog != null) {
-          handler.onBacklog(backlog);
-        }
-        Date date = response.headers().getDate("Date");
-        if (date != null) {
-          handler.onDate(date.toInstant().toEpochMilli());
-        }
-        handler.onHeaders(response.code(), readRetryAfter(response));
         InputStream body = Objects.requireNonNull(response.body()).byteStream();
-        byte[] buffer = new byte[READ_BUFFER_BYTES];
-        for (int length = body.read(buffer); length >= 0; length = body.read(buffer)) {
-          handler.onData(ByteBuffer.wrap(buffer, 0, length));
+        ByteBuffer buffer = ByteBuffer.allocate(0);
+        if (DeferredResponse.isEnvelope(response.code(), response.header("Content-Type"))) {
+          buffer = readDeferredHead(body);
+        } else {
+          reportHead(response.code(), response.headers());
         }
-      } catch (IOException e) {
+        for (; buffer != null; buffer = readChunk(body)) {
+          if (buffer.hasRemaining()) {
+            handler.onData(buffer);
+          }
+        }
+      } catch (IOException | MalformedDataException e) {
         handler.onFailure("request to " + request.baseUrl() + " failed: " + e);
         return;
       }
       handler.onEnd();
+    }
+
+    /** Returns the bytes that have followed the head. */
+    private ByteBuffer readDeferredHead(InputStream body) throws IOException {
+      DeferredResponse deferred = new DeferredResponse();
+      ByteBuffer buffer = ByteBuffer.allocate(0);
+      while (!deferred.readHead(buffer)) {
+        handler.onKeepalive();
+        buffer = readChunk(body);
+        if (buffer == null) {
+          throw new EOFException("a deferred response ended before its head");
+        }
+      }
+      Headers.Builder headers = new Headers.Builder();
+      try {
+        deferred.getHeaders().forEach(headers::add);
+      } catch (IllegalArgumentException e) {
+        throw new ProtocolException("a deferred response has an invalid header: " + e.getMessage());
+      }
+      reportHead(deferred.getStatus(), headers.build());
+      return buffer;
+    }
+
+    /** Reads into {@code array}. Returns null at the end of {@code body}. */
+    private @Nullable ByteBuffer readChunk(InputStream body) throws IOException {
+      int length = body.read(array);
+      return length < 0 ? null : ByteBuffer.wrap(array, 0, length);
+    }
+
+    private void reportHead(int status, Headers headers) {
+      String history = headers.get(PullRequest.HISTORY_HEADER);
+      if (history != null) {
+        handler.onHistory(history);
+      }
+      String backlog = headers.get(Backlog.HEADER);
+      if (backlog != null) {
+        handler.onBacklog(backlog);
+      }
+      Date date = headers.getDate("Date");
+      if (date != null) {
+        handler.onDate(date.toInstant().toEpochMilli());
+      }
+      handler.onHeaders(status, readRetryAfter(headers));
     }
 
     private okhttp3.Request buildRequest() {
@@ -182,7 +225,7 @@ public final class HttpTransport implements Transport {
           new okhttp3.Request.Builder()
               .url(BaseUrls.requireSecure(request.baseUrl()) + request.path())
               .header(PullRequest.CLIENT_HEADER, CLIENT_VERSION)
-              .header("Accept", request.accept());
+              .header("Accept", request.accept() + ", " + DeferredResponse.MEDIA_TYPE);
       if (request.history() != null) {
         builder.header(PullRequest.HISTORY_HEADER, request.history());
       }

@@ -56,6 +56,9 @@ public interface Transport extends AutoCloseable {
     /** A further part of the request body was written to the connection. */
     default void onUploadProgress() {}
 
+    /** A byte of a {@link io.epochsync.protocol.DeferredResponse} has arrived before its head. */
+    default void onKeepalive() {}
+
     /** Precedes {@link #onHeaders} if the response has the header {@code Epochsync-History}. */
     default void onHistory(String history) {}
 

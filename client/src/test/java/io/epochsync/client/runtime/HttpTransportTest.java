@@ -3,11 +3,14 @@ package io.epochsync.client.runtime;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.Headers;
+import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
+import io.epochsync.protocol.DeferredResponse;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.ZoneOffset;
@@ -15,6 +18,8 @@ import java.time.ZonedDateTime;
 import java.time.format.DateTimeFormatter;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Tests the headers of requests and responses with a server on loopback. */
 final class HttpTransportTest {
@@ -40,19 +45,55 @@ final class HttpTransportTest {
                 + "</version>");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "'||HTTP/1.1 503 Unavailable~|retry-after: 7~|~|body', 'headers 503 7;body;end'",
+    "'||HTTP/1.1 200 OK~|', 'failure'",
+    "'<html>~|~|', 'failure'"
+  })
+  void unwrapsDeferredResponse(String envelope, String expectedEvents) throws IOException {
+    String events =
+        fetchEvents(
+            null,
+            exchange -> {
+              exchange.getResponseHeaders().add("Content-Type", DeferredResponse.MEDIA_TYPE);
+              exchange.sendResponseHeaders(DeferredResponse.STATUS, 0);
+              exchange
+                  .getResponseBody()
+                  .write(
+                      envelope
+                          .replace('|', '\n')
+                          .replace('~', '\r')
+                          .getBytes(StandardCharsets.US_ASCII));
+            });
+
+    assertThat(events).isEqualTo(expectedEvents);
+    assertThat(requestHeaders.getFirst("Accept")).contains(DeferredResponse.MEDIA_TYPE);
+  }
+
   private String fetchRetryAfter(String token, String retryAfterHeader) throws IOException {
+    return fetchEvents(
+            token,
+            exchange -> {
+              exchange.getResponseHeaders().add("Retry-After", retryAfterHeader);
+              exchange.sendResponseHeaders(503, -1);
+            })
+        .replaceAll("headers 503 (.*);end", "$1");
+  }
+
+  private String fetchEvents(String token, HttpHandler responder) throws IOException {
     HttpServer server =
         HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     server.createContext(
         "/",
         exchange -> {
           requestHeaders = exchange.getRequestHeaders();
-          exchange.getResponseHeaders().add("Retry-After", retryAfterHeader);
-          exchange.sendResponseHeaders(503, -1);
+          responder.handle(exchange);
           exchange.close();
         });
     server.start();
     CompletableFuture<String> result = new CompletableFuture<>();
+    StringBuilder events = new StringBuilder();
     try (HttpTransport transport = new HttpTransport(null)) {
       String baseUrl = "http://localhost:" + server.getAddress().getPort();
       transport.send(
@@ -60,18 +101,22 @@ final class HttpTransportTest {
           new Transport.ResponseHandler() {
             @Override
             public void onHeaders(int status, String retryAfter) {
-              result.complete(retryAfter);
+              events.append("headers " + status + " " + retryAfter + ";");
             }
 
             @Override
-            public void onData(ByteBuffer data) {}
+            public void onData(ByteBuffer data) {
+              events.append(StandardCharsets.US_ASCII.decode(data)).append(';');
+            }
 
             @Override
-            public void onEnd() {}
+            public void onEnd() {
+              result.complete(events + "end");
+            }
 
             @Override
             public void onFailure(String detail) {
-              result.completeExceptionally(new IOException(detail));
+              result.complete(events + "failure");
             }
           });
       return result.join();

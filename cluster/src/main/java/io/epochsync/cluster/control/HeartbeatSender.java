@@ -56,6 +56,7 @@ final class HeartbeatSender {
   }
 
   void start() {
+    node.links().probePeers();
     sendHeartbeat();
   }
 
@@ -80,7 +81,6 @@ final class HeartbeatSender {
    * Every shard has the reported version, because the request for its reports follows the changes.
    */
   private void sendHeartbeat() {
-    node.links().probePeers();
     long durableVersion = node.cache().getDurableVersion();
     Futures.onComplete(
         loop,

@@ -67,6 +67,7 @@ public final class JoinedNode {
     cache = context.cache();
     readiness = context.readiness();
     cloneCheck = context.cloneCheck();
+    LinkMonitor links = new LinkMonitor(loop, mainHost.getRpc(), cache);
     clusterService =
         new NodeClusterService(
             loop,
@@ -74,7 +75,7 @@ public final class JoinedNode {
             cache,
             controller,
             shards,
-            new PeerMonitor(loop, mainHost.getRpc(), shards.getMainShard().getView()));
+            new PeerMonitor(loop, mainHost.getRpc(), shards.getMainShard().getView(), links));
     heartbeats =
         new HeartbeatSender(
             config,
@@ -88,7 +89,7 @@ public final class JoinedNode {
                     context.runtime().cpuUsage(),
                     mainHost::getLogStatus,
                     loop.getMonotonicMillis()),
-                new LinkMonitor(loop, mainHost.getRpc(), cache),
+                links,
                 markers));
   }
 

@@ -34,8 +34,8 @@ final class LinkMonitor {
   /** The previous and the latest round trip to each node whose last probe has succeeded. */
   private final Map<Integer, RoundTrips> roundTripsByNode = new TreeMap<>();
 
+  private final Map<Integer, Long> unansweredSinceByNode = new TreeMap<>();
   private long responseMillis;
-  private long nextProbeMillis = Long.MIN_VALUE;
 
   private record FailedProbes(int count, long firstMillis) {}
 
@@ -76,14 +76,15 @@ final class LinkMonitor {
     return loop.getMonotonicMillis() - responseMillis;
   }
 
-  /**
-   * Call it periodically. A failed peer is probed until it answers, also without a shared group.
-   */
+  /** Returns how long {@code node} has left its probes unanswered, or 0 if it gets none. */
+  long getUnansweredMillis(int node) {
+    long nowMillis = loop.getMonotonicMillis();
+    return nowMillis - unansweredSinceByNode.getOrDefault(node, nowMillis);
+  }
+
+  /** Probes from now on. A failed peer is probed until it answers, also without a shared group. */
   void probePeers() {
-    if (loop.getMonotonicMillis() < nextProbeMillis) {
-      return;
-    }
-    nextProbeMillis = loop.getMonotonicMillis() + PROBE_INTERVAL_MILLIS;
+    loop.schedule(PROBE_INTERVAL_MILLIS, this::probePeers);
     failuresByNode
         .keySet()
         .removeIf(node -> cache.getState().getNode(node).mode() == ClusterStatus.NodeMode.REMOVED);
@@ -98,6 +99,7 @@ final class LinkMonitor {
       responseMillis = loop.getMonotonicMillis();
     }
     for (int peer : peers) {
+      unansweredSinceByNode.putIfAbsent(peer, sentMillis);
       Futures.onComplete(
           loop,
           rpc.call(
@@ -108,6 +110,7 @@ final class LinkMonitor {
               PROBE_TIMEOUT_MILLIS),
           _ -> {
             failuresByNode.remove(peer);
+            unansweredSinceByNode.remove(peer);
             responseMillis = loop.getMonotonicMillis();
             roundTripsByNode.merge(
                 peer,

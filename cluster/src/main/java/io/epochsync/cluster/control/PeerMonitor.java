@@ -14,9 +14,10 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Tells clients whether a node that they are waiting for has failed. A client cannot tell that from
- * a busy node or a slow link. Another node is probed only while a client asks about it, and all
- * clients share the probes. No guarantee depends on the result. Owned by the event loop.
+ * Tells clients whether a node that they are waiting for has failed or is slow. A client cannot
+ * tell that from a busy node or a slow link. Another node is probed only while a client asks about
+ * it, and all clients share the probes. No guarantee depends on the result. Owned by the event
+ * loop.
  */
 final class PeerMonitor {
   /** Twice the election timeout, so the node's partitions have new leaders by then. */
@@ -30,9 +31,11 @@ final class PeerMonitor {
   private final EventLoop loop;
   private final PeerRpc rpc;
   private final ClusterView view;
+  private final LinkMonitor links;
   private final Map<String, Watch> watches = new HashMap<>();
 
-  PeerMonitor(EventLoop loop, PeerRpc rpc, ClusterView view) {
+  PeerMonitor(EventLoop loop, PeerRpc rpc, ClusterView view, LinkMonitor links) {
+    this.links = links;
     this.loop = loop;
     this.rpc = rpc;
     this.view = view;
@@ -63,13 +66,26 @@ final class PeerMonitor {
     final CompletableFuture<Boolean> isUnreachable = new CompletableFuture<>();
     private final String clientUrl;
     private final long startMillis = loop.getMonotonicMillis();
-    private long lastResponseMillis = startMillis;
+    private long lastResponseMillis;
 
     Watch(String clientUrl) {
       this.clientUrl = clientUrl;
+      lastResponseMillis =
+          startMillis
+              - listNodes(clientUrl).stream().mapToLong(links::getUnansweredMillis).min().orElse(0);
     }
 
     void sendProbe() {
+      if (listNodes(clientUrl).stream().anyMatch(view::isSlow)
+          && !view.isSlow(view.getLocalNode())) {
+        watches.remove(clientUrl);
+        isUnreachable.complete(true);
+        return;
+      }
+      long timeoutMillis =
+          Math.max(
+              PROBE_INTERVAL_MILLIS,
+              lastResponseMillis + SILENCE_MILLIS - loop.getMonotonicMillis());
       CompletableFuture<Boolean> hasResponded = new CompletableFuture<>();
       Futures.callAll(
               listNodes(clientUrl),
@@ -79,7 +95,7 @@ final class PeerMonitor {
                           RaftHost.CONTROLLER_GROUP,
                           RpcTypes.CHECK_RUNNING,
                           new byte[0],
-                          SILENCE_MILLIS)
+                          timeoutMillis)
                       .thenApply(_ -> hasResponded.complete(true)))
           .whenComplete((_, _) -> hasResponded.complete(false));
       hasResponded.thenAccept(this::finishProbe);

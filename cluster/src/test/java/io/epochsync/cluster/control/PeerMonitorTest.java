@@ -2,6 +2,7 @@ package io.epochsync.cluster.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochsync.cluster.runtime.CpuUsage;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -30,6 +31,28 @@ class PeerMonitorTest {
     cluster.getNetwork().unblockLinks();
     cluster.runFor(5_000);
     assertThat(cluster.awaitResult(watchPeer(peerIndex, silentIndex))).isFalse();
+  }
+
+  @Test
+  void firstWatchOfALongSilentNodeEndsAtOnce() {
+    int controller = cluster.getStatus().controller().leader();
+    isolateNode((controller + 1) % 3);
+    cluster.runFor(3_000);
+
+    CompletableFuture<Boolean> watch = watchPeer(controller, (controller + 1) % 3);
+    cluster.runFor(400);
+
+    assertThat(watch).isCompletedWithValue(true);
+  }
+
+  @Test
+  void reportsSlowNode() {
+    CompletableFuture<Boolean> watch = watchPeer(0, 1);
+
+    cluster.getNode(1).setCpuUsage(new CpuUsage(0, 0, false, 800));
+    cluster.runFor(4_000);
+
+    assertThat(watch).isCompletedWithValue(true);
   }
 
   @Test

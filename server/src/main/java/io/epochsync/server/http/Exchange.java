@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.epochsync.consensus.runtime.WorkClass;
 import io.epochsync.protocol.ApiException;
+import io.epochsync.protocol.DeferredResponse;
 import io.epochsync.protocol.ErrorCode;
 import io.epochsync.protocol.Limits;
 import io.epochsync.protocol.PullRequest;
@@ -42,6 +43,8 @@ final class Exchange {
   private static final byte[] CONTINUE =
       "HTTP/1.1 100 Continue\r\n\r\n".getBytes(StandardCharsets.US_ASCII);
 
+  private static final byte[] KEEPALIVE_CHUNK = HttpSyntax.encodeChunk(new byte[] {'\n'});
+
   private final HttpConnection connection;
   private final ServerContext server;
   private final long startNanos = System.nanoTime();
@@ -58,6 +61,8 @@ final class Exchange {
   private long receivedBytes;
   private boolean isKeepAlive;
   private boolean omitsResponseBody;
+  private boolean acceptsDeferral;
+  private boolean isDeferred;
   private boolean isRequestComplete;
   private boolean isResponseStarted;
   private boolean isResponseComplete;
@@ -81,6 +86,22 @@ final class Exchange {
 
   boolean omitsResponseBody() {
     return omitsResponseBody;
+  }
+
+  /** Returns whether the client accepts keepalives, and its response has not started. */
+  boolean needsKeepalive() {
+    return acceptsDeferral && !isResponseStarted;
+  }
+
+  /** Starts or continues the envelope of a {@link DeferredResponse}. */
+  void sendKeepalive() {
+    byte[] head =
+        isDeferred
+            ? NO_BYTES
+            : formatHead(
+                DeferredResponse.STATUS, DeferredResponse.MEDIA_TYPE, HttpSyntax.CHUNKED_HEADER);
+    isDeferred = true;
+    connection.getWriter().writeUnguarded(() -> {}, head, KEEPALIVE_CHUNK);
   }
 
   /** Takes the request's head or a part of its body. */
@@ -127,19 +148,32 @@ final class Exchange {
             response.status(),
             response.contentType(),
             response.headers() + "content-length: " + content.length + "\r\n");
-    if (response.isShared() && !omitsResponseBody) {
+    if (response.isShared() && !omitsResponseBody && !isDeferred) {
       connection.getWriter().writeShared(this::completeResponse, head, content);
       return;
     }
+    byte[] encoded = isDeferred && content.length > 0 ? HttpSyntax.encodeChunk(content) : content;
     connection
         .getWriter()
-        .writeUnguarded(this::completeResponse, head, omitsResponseBody ? NO_BYTES : content);
+        .writeUnguarded(
+            this::completeResponse,
+            head,
+            omitsResponseBody ? NO_BYTES : encoded,
+            isDeferred ? HttpSyntax.LAST_CHUNK : NO_BYTES);
   }
 
-  /** Returns the response's head. {@code headers} never contains text from the request. */
+  /**
+   * Returns the response's head, as a chunk if it is deferred. {@code headers} never contains text
+   * from the request.
+   */
   byte[] startResponse(int status, String contentType, String headers) {
     isResponseStarted = true;
     server.metrics().countResponse(status);
+    byte[] head = formatHead(status, contentType, headers);
+    return isDeferred ? HttpSyntax.encodeChunk(head) : head;
+  }
+
+  private byte[] formatHead(int status, String contentType, String headers) {
     String historyId = isTabletCall ? server.historyId().get() : null;
     return ("HTTP/1.1 "
             + status
@@ -191,6 +225,10 @@ final class Exchange {
       return;
     }
     admitted = admitRequest(head);
+    acceptsDeferral =
+        !omitsResponseBody
+            && head.protocolVersion().equals(HttpVersion.HTTP_1_1)
+            && head.headers().get(HttpHeaderNames.ACCEPT, "").contains(DeferredResponse.MEDIA_TYPE);
     server.metrics().startRequest(admitted.match.route());
     if (expectsContinue) {
       isKeepAlive = HttpSyntax.isKeepAlive(head);

@@ -33,14 +33,11 @@ final class GatedChannel implements ResponseChannel {
 
   private static final int MAX_FRAMING_BYTES = 1 << 10;
 
-  private static final String CHUNKED_HEADER = "transfer-encoding: chunked\r\n";
-
   /** A document can have a user's bytes, which no browser may run. */
   private static final String DOCUMENT_HEADERS =
       "x-content-type-options: nosniff\r\ncontent-disposition: attachment\r\ncontent-security-policy: sandbox\r\n";
 
   private static final byte[] CHUNK_END = "\r\n".getBytes(StandardCharsets.US_ASCII);
-  private static final byte[] LAST_CHUNK = "0\r\n\r\n".getBytes(StandardCharsets.US_ASCII);
 
   private final Exchange exchange;
   private final HttpConnection connection;
@@ -287,15 +284,15 @@ final class GatedChannel implements ResponseChannel {
           OutputPart.of(exchange.startResponse(200, contentType, headers + formatHeaders())));
     }
     if (isEnded) {
-      buffers.add(OutputPart.of(LAST_CHUNK));
+      buffers.add(OutputPart.of(HttpSyntax.LAST_CHUNK));
     }
   }
 
   private String formatHeaders() {
     Backlog totals = backlog;
     return totals == null
-        ? CHUNKED_HEADER
-        : CHUNKED_HEADER + "epochsync-backlog: " + totals.formatHeaderValue() + "\r\n";
+        ? HttpSyntax.CHUNKED_HEADER
+        : HttpSyntax.CHUNKED_HEADER + "epochsync-backlog: " + totals.formatHeaderValue() + "\r\n";
   }
 
   private void completeCurrent() {
@@ -329,7 +326,7 @@ final class GatedChannel implements ResponseChannel {
     }
     isEnded = true;
     if (isHeadWritten) {
-      connection.getWriter().writeUnguarded(exchange::completeResponse, LAST_CHUNK);
+      connection.getWriter().writeUnguarded(exchange::completeResponse, HttpSyntax.LAST_CHUNK);
     } else {
       exchange.sendResponse(Response.createProblem(pendingError));
     }

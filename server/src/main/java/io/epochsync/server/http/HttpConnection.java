@@ -1,5 +1,6 @@
 package io.epochsync.server.http;
 
+import io.epochsync.protocol.DeferredResponse;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
@@ -14,6 +15,7 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -252,9 +254,25 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       exchange.readMessage(message);
       if (isAwaitingResponse()) {
         readDeadline.clear();
+        scheduleKeepalive();
       }
     } finally {
       ReferenceCountUtil.release(message);
+    }
+  }
+
+  /** No read times out while a response is awaited, so the keepalives use that timer. */
+  private void scheduleKeepalive() {
+    Exchange current = exchange;
+    if (current != null && current.needsKeepalive()) {
+      readDeadline.start(
+          TimeUnit.MILLISECONDS.toNanos(DeferredResponse.INTERVAL_MILLIS),
+          () -> {
+            if (isOpen() && current.needsKeepalive()) {
+              current.sendKeepalive();
+              scheduleKeepalive();
+            }
+          });
     }
   }
 

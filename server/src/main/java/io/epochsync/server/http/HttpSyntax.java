@@ -1,6 +1,7 @@
 package io.epochsync.server.http;
 
 import io.epochsync.protocol.ApiException;
+import io.epochsync.protocol.ByteWriter;
 import io.epochsync.protocol.ErrorCode;
 import io.epochsync.protocol.Limits;
 import io.netty.handler.codec.DateFormatter;
@@ -19,6 +20,9 @@ import java.util.Date;
 
 /** The limits and the interpretation of a request's head, and the date of a response. */
 final class HttpSyntax {
+  static final String CHUNKED_HEADER = "transfer-encoding: chunked\r\n";
+  static final byte[] LAST_CHUNK = "0\r\n\r\n".getBytes(StandardCharsets.US_ASCII);
+
   private static final int MAX_REQUEST_LINE_BYTES = 2 << 10;
   private static final int MAX_HEADER_BYTES = 8 << 10;
   private static final HttpHeadersFactory HEADERS_FACTORY =
@@ -29,6 +33,16 @@ final class HttpSyntax {
   private record DateHeader(long epochSecond, String line) {}
 
   private HttpSyntax() {}
+
+  /** {@code content} must not be empty, because that chunk ends a body. */
+  static byte[] encodeChunk(byte[] content) {
+    return new ByteWriter(content.length + 16)
+        .writeRaw(
+            (Integer.toHexString(content.length) + "\r\n").getBytes(StandardCharsets.US_ASCII))
+        .writeRaw(content)
+        .writeRaw(new byte[] {'\r', '\n'})
+        .toByteArray();
+  }
 
   /** Returns the header line with the current date, which is formatted once per second. */
   static String getDateHeader() {

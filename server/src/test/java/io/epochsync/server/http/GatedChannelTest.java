@@ -9,6 +9,7 @@ import io.epochsync.cluster.api.ResponseChannel;
 import io.epochsync.cluster.api.Transmission.Outcome;
 import io.epochsync.core.testing.Conditions;
 import io.epochsync.protocol.ApiException;
+import io.epochsync.protocol.DeferredResponse;
 import io.epochsync.protocol.ErrorCode;
 import io.epochsync.protocol.Event;
 import io.epochsync.protocol.Field;
@@ -18,6 +19,7 @@ import io.epochsync.protocol.Operation;
 import io.epochsync.protocol.Operations;
 import io.epochsync.server.TestConfig;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -77,6 +79,58 @@ class GatedChannelTest {
     last.awaitOutcome(Outcome.DELIVERED);
     channel.abort(first, 0);
     assertThat(reader.requestEcho("next").body()).isEqualTo("next");
+  }
+
+  @Test
+  void deferredPageFollowsKeepalivesAndItsHead() throws Exception {
+    ResponseChannel channel = openDeferredStream();
+    assertThat(reader.readChunk()).asString().isEqualTo("\n");
+
+    TestTransmission page = sendPage(channel, SMALL_PAGE_BYTES, true);
+
+    assertThat(readDeferredHead().getHeaders()).containsEntry("content-type", Frame.MEDIA_TYPE);
+    assertThat(reader.readChunk()).isEqualTo(page.encodeFrames());
+    assertThat(reader.readChunk()).isEmpty();
+    page.awaitOutcome(Outcome.DELIVERED);
+    assertThat(reader.requestEcho("next").body()).isEqualTo("next");
+  }
+
+  @Test
+  void deferredRefusalKeepsItsStatusAndHeaders() throws Exception {
+    openDeferredStream().fail(ApiException.createOverload("the queue is full", 3_000));
+
+    DeferredResponse head = readDeferredHead();
+
+    assertThat(head.getStatus()).isEqualTo(503);
+    assertThat(head.getHeaders()).containsEntry("retry-after", "3");
+    assertThat(reader.readChunk()).asString().contains("the queue is full");
+    assertThat(reader.readChunk()).isEmpty();
+    assertThat(reader.requestEcho("next").body()).isEqualTo("next");
+  }
+
+  @Test
+  void requestThatDoesNotAcceptKeepalivesGetsNone() throws Exception {
+    ResponseChannel channel = openStream();
+    assertThat(reader.countBytesUntilIdle((int) DeferredResponse.INTERVAL_MILLIS + 500)).isZero();
+
+    sendPage(channel, SMALL_PAGE_BYTES, true);
+
+    assertThat(reader.readHead()).contains(" 200 ");
+  }
+
+  private ResponseChannel openDeferredStream() throws Exception {
+    ResponseChannel channel =
+        server.openChannel(reader, Frame.MEDIA_TYPE + ", " + DeferredResponse.MEDIA_TYPE);
+    assertThat(reader.readHead()).contains(" 202 ", DeferredResponse.MEDIA_TYPE);
+    return channel;
+  }
+
+  private DeferredResponse readDeferredHead() throws IOException {
+    DeferredResponse head = new DeferredResponse();
+    while (!head.readHead(ByteBuffer.wrap(reader.readChunk()))) {
+      assertThat(head.getStatus()).isZero();
+    }
+    return head;
   }
 
   @Test
