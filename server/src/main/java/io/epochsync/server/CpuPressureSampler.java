@@ -33,6 +33,11 @@ final class CpuPressureSampler {
   /** The share of its cores from which a process's runnable threads saturate them. */
   private static final double MIN_SATURATION = 0.8;
 
+  /**
+   * Threads that wait this multiple of the CPU time are saturated, whatever the JVM's core count.
+   */
+  private static final int MIN_WAIT_RATIO = 2;
+
   private record Sample(
       long timeNanos,
       long runNanos,
@@ -105,7 +110,8 @@ final class CpuPressureSampler {
     return new CpuUsage(
         toPermille((last.runNanos - first.runNanos + waitNanos) / capacityNanos),
         toPermille(usedNanos / elapsedNanos / saturation),
-        saturation >= MIN_SATURATION,
+        saturation >= MIN_SATURATION
+            || waitNanos >= Math.max(elapsedNanos, MIN_WAIT_RATIO * usedNanos),
         toPermille(pausedFraction));
   }
 

@@ -56,6 +56,7 @@ final class CachedClusterView implements ClusterView {
   private final @Nullable Route[] routes;
   private List<Integer> nodes = List.of();
   private List<Integer> slowNodes = List.of();
+  private List<Integer> degradedPeers = List.of();
   private long nodesTopologyVersion = -1;
 
   CachedClusterView(
@@ -100,6 +101,15 @@ final class CachedClusterView implements ClusterView {
   @Override
   public int getLocalNode() {
     return localNode;
+  }
+
+  void setDegradedPeers(List<Integer> peers) {
+    degradedPeers = peers;
+  }
+
+  @Override
+  public List<Integer> getDegradedPeers() {
+    return degradedPeers;
   }
 
   @Override

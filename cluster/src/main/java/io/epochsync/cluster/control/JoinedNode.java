@@ -67,7 +67,8 @@ public final class JoinedNode {
     cache = context.cache();
     readiness = context.readiness();
     cloneCheck = context.cloneCheck();
-    LinkMonitor links = new LinkMonitor(loop, mainHost.getRpc(), cache);
+    LinkMonitor links =
+        new LinkMonitor(loop, mainHost.getRpc(), context.runtime().network(), cache, shards);
     clusterService =
         new NodeClusterService(
             loop,

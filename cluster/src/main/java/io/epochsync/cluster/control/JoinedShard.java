@@ -138,6 +138,10 @@ final class JoinedShard {
     response.transfers().forEach(replicas::transferLeadership);
   }
 
+  void setDegradedPeers(List<Integer> peers) {
+    view.setDegradedPeers(peers);
+  }
+
   NodeStatistics collectStatistics() {
     ReplicaManager.VoterSummary voters = replicas.summarizeVoters();
     return new NodeStatistics(

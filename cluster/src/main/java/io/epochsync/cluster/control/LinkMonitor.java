@@ -8,66 +8,53 @@ import io.epochsync.consensus.PeerRpc;
 import io.epochsync.consensus.RaftHost;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
+import io.epochsync.consensus.runtime.Network;
+import io.epochsync.protocol.ByteReader;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 
 /**
- * Probes the nodes that share a group with this one, and times their answers. Two followers
- * exchange no message, so nothing else shows that they could not elect a leader. Runs on the main
- * shard's loop.
+ * Probes the nodes that share a group with this one, and replaces a connection that is stalled or
+ * slow. Two followers exchange no message, so nothing else shows that they could not elect a
+ * leader. Runs on the main shard's loop.
  */
 final class LinkMonitor {
   private static final long PROBE_INTERVAL_MILLIS = 1_000;
   private static final long PROBE_TIMEOUT_MILLIS = 2_000;
-  private static final int MIN_FAILURE_COUNT = 3;
 
   private final EventLoop loop;
   private final PeerRpc rpc;
+  private final Network network;
   private final StateCache cache;
-
-  /** The consecutive failures of each node whose last probe has failed. */
-  private final Map<Integer, FailedProbes> failuresByNode = new TreeMap<>();
-
-  /** The previous and the latest round trip to each node whose last probe has succeeded. */
-  private final Map<Integer, RoundTrips> roundTripsByNode = new TreeMap<>();
-
-  private final Map<Integer, Long> unansweredSinceByNode = new TreeMap<>();
+  private final JoinedShards shards;
+  private final Map<Integer, LinkHistory> linksByNode = new TreeMap<>();
+  private List<Integer> degradedPeers = List.of();
   private long responseMillis;
 
-  private record FailedProbes(int count, long firstMillis) {}
-
-  private record RoundTrips(long previousMillis, long latestMillis) {}
-
-  LinkMonitor(EventLoop loop, PeerRpc rpc, StateCache cache) {
+  LinkMonitor(EventLoop loop, PeerRpc rpc, Network network, StateCache cache, JoinedShards shards) {
     this.loop = loop;
     this.rpc = rpc;
+    this.network = network;
     this.cache = cache;
+    this.shards = shards;
     responseMillis = loop.getMonotonicMillis();
   }
 
-  /** Returns the peers that have failed several probes, and all for {@code minDurationMillis}. */
+  /** Returns the peers whose links have been cut or degraded for {@code minDurationMillis}. */
   List<Integer> listUnreachableNodes(long minDurationMillis) {
-    long limitMillis = loop.getMonotonicMillis() - minDurationMillis;
-    return failuresByNode.entrySet().stream()
-        .filter(
-            entry ->
-                entry.getValue().count() >= MIN_FAILURE_COUNT
-                    && entry.getValue().firstMillis() <= limitMillis)
-        .map(Map.Entry::getKey)
-        .toList();
+    return listPeers(link -> link.isUnusableSince(loop.getMonotonicMillis() - minDurationMillis));
   }
 
-  /** Returns the shorter of two round trips, because a busy thread at either end delays some. */
   List<NodePressure.RoundTrip> listRoundTrips() {
-    return roundTripsByNode.entrySet().stream()
+    return linksByNode.entrySet().stream()
+        .filter(entry -> !entry.getValue().hasFailedLastProbe())
         .map(
             entry ->
-                new NodePressure.RoundTrip(
-                    entry.getKey(),
-                    Math.min(entry.getValue().previousMillis, entry.getValue().latestMillis)))
+                new NodePressure.RoundTrip(entry.getKey(), entry.getValue().getRoundTripMillis()))
         .toList();
   }
 
@@ -78,54 +65,71 @@ final class LinkMonitor {
 
   /** Returns how long {@code node} has left its probes unanswered, or 0 if it gets none. */
   long getUnansweredMillis(int node) {
-    long nowMillis = loop.getMonotonicMillis();
-    return nowMillis - unansweredSinceByNode.getOrDefault(node, nowMillis);
+    LinkHistory link = linksByNode.get(node);
+    return link == null ? 0 : link.getUnansweredMillis(loop.getMonotonicMillis());
   }
 
   /** Probes from now on. A failed peer is probed until it answers, also without a shared group. */
   void probePeers() {
     loop.schedule(PROBE_INTERVAL_MILLIS, this::probePeers);
-    failuresByNode
-        .keySet()
-        .removeIf(node -> cache.getState().getNode(node).mode() == ClusterStatus.NodeMode.REMOVED);
-    Set<Integer> peers = new TreeSet<>(failuresByNode.keySet());
+    Set<Integer> peers = new TreeSet<>(listPeers(LinkHistory::hasFailedLastProbe));
+    peers.removeIf(node -> cache.getState().getNode(node).mode() == ClusterStatus.NodeMode.REMOVED);
     cache.getState().getPlacements().stream()
         .filter(placement -> placement.findMember(cache.getLocalNode()) != null)
         .forEach(placement -> peers.addAll(placement.getHostedNodes()));
     peers.remove(cache.getLocalNode());
-    roundTripsByNode.keySet().retainAll(peers);
-    long sentMillis = loop.getMonotonicMillis();
+    linksByNode.keySet().retainAll(peers);
     if (peers.isEmpty()) {
       responseMillis = loop.getMonotonicMillis();
     }
+    compareLinks();
     for (int peer : peers) {
-      unansweredSinceByNode.putIfAbsent(peer, sentMillis);
-      Futures.onComplete(
-          loop,
-          rpc.call(
-              peer,
-              RaftHost.CONTROLLER_GROUP,
-              RpcTypes.CHECK_RUNNING,
-              new byte[0],
-              PROBE_TIMEOUT_MILLIS),
-          _ -> {
-            failuresByNode.remove(peer);
-            unansweredSinceByNode.remove(peer);
-            responseMillis = loop.getMonotonicMillis();
-            roundTripsByNode.merge(
-                peer,
-                new RoundTrips(0, responseMillis - sentMillis),
-                (previous, next) -> new RoundTrips(previous.latestMillis, next.latestMillis));
-          },
-          _ -> recordFailure(peer));
+      LinkHistory link = linksByNode.computeIfAbsent(peer, _ -> new LinkHistory());
+      // A reset would fail a probe that left with it.
+      if (link.takeReset(loop.getMonotonicMillis())) {
+        network.resetConnection(peer);
+      } else {
+        sendProbe(peer, link);
+      }
     }
   }
 
-  private void recordFailure(int peer) {
-    roundTripsByNode.remove(peer);
-    failuresByNode.merge(
-        peer,
-        new FailedProbes(1, loop.getMonotonicMillis()),
-        (previous, _) -> new FailedProbes(previous.count() + 1, previous.firstMillis()));
+  private void compareLinks() {
+    long nowMillis = loop.getMonotonicMillis();
+    List<Long> roundTrips =
+        listRoundTrips().stream().map(NodePressure.RoundTrip::millis).sorted().toList();
+    long usualMillis = roundTrips.isEmpty() ? 0 : roundTrips.get((roundTrips.size() - 1) / 2);
+    linksByNode.values().forEach(link -> link.compareRoundTrip(usualMillis, nowMillis));
+    List<Integer> degraded = listPeers(LinkHistory::isDegraded);
+    if (!degraded.equals(degradedPeers)) {
+      degradedPeers = degraded;
+      shards.sendToAll(shard -> shard.setDegradedPeers(degraded));
+    }
+  }
+
+  private void sendProbe(int peer, LinkHistory link) {
+    long sentMillis = loop.getMonotonicMillis();
+    link.recordProbe(sentMillis);
+    Futures.onComplete(
+        loop,
+        rpc.call(
+                peer,
+                RaftHost.CONTROLLER_GROUP,
+                RpcTypes.CHECK_RUNNING,
+                new byte[0],
+                PROBE_TIMEOUT_MILLIS)
+            .thenApply(response -> new ByteReader(response).readVarint()),
+        uptimeMillis -> {
+          responseMillis = loop.getMonotonicMillis();
+          link.recordResponse(sentMillis, responseMillis, uptimeMillis);
+        },
+        _ -> link.recordFailure(loop.getMonotonicMillis()));
+  }
+
+  private List<Integer> listPeers(Predicate<LinkHistory> condition) {
+    return linksByNode.entrySet().stream()
+        .filter(entry -> condition.test(entry.getValue()))
+        .map(Map.Entry::getKey)
+        .toList();
   }
 }

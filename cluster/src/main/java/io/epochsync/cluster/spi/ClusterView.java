@@ -27,6 +27,9 @@ public interface ClusterView {
    */
   boolean isIsolated();
 
+  /** Returns the nodes to which this node's link is slow or flapping. */
+  List<Integer> getDegradedPeers();
+
   /** Returns whether the controller has judged {@code node} much slower than its peers. */
   boolean isSlow(int node);
 

@@ -138,6 +138,11 @@ public final class NettyNetwork implements Network, AutoCloseable {
   }
 
   @Override
+  public void resetConnection(int node) {
+    getPeer(node).getLink(Purpose.MESSAGES).closeConnections();
+  }
+
+  @Override
   public void removeAddress(int node) {
     Peer peer = peers.remove(node);
     if (peer != null) {

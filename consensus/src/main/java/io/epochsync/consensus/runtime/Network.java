@@ -44,6 +44,9 @@ public interface Network {
   /** Sets or changes the address of {@code node}, as {@code host:port}. */
   void setAddress(int node, String address);
 
+  /** Closes the connection of {@link #send} to {@code node}, so that a new one replaces it. */
+  void resetConnection(int node);
+
   /** Forgets the address of {@code node} and closes its connections. */
   void removeAddress(int node);
 

@@ -256,6 +256,20 @@ final class NettyNetworkTest {
   }
 
   @Test
+  void resetClosesAConnectionWhosePeerIsSilent() throws Exception {
+    Node node = new Node(CLUSTER_ID, 0, null);
+    try (Socket peer = connectAsPeer(node, HANDSHAKE)) {
+      node.runOnLoop(() -> node.network.resetConnection(1));
+
+      assertThat(peer.getInputStream().read()).isEqualTo(-1);
+    }
+    try (Socket peer = connectAsPeer(node, HANDSHAKE)) {
+      node.runOnLoop(() -> node.network.send(1, FRAME, FRAME.length));
+      assertThat(readFrame(peer)).isEqualTo(FRAME);
+    }
+  }
+
+  @Test
   void closingIdleConnectionsLosesNoFrameAndReportsNoFailure() throws Exception {
     X509Bundle authority = createAuthority();
     PeerTls tls = createTls(authority, authority);

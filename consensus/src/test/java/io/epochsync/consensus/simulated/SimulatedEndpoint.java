@@ -60,6 +60,15 @@ final class SimulatedEndpoint implements Network {
   }
 
   @Override
+  public void resetConnection(int node) {
+    SimulatedMachine target = network.findMachine(addresses.get(node));
+    if (target != null) {
+      network.resetConnection(machine, target);
+    }
+    reportFailure(node, false);
+  }
+
+  @Override
   public void removeAddress(int node) {
     addresses.remove(node);
   }

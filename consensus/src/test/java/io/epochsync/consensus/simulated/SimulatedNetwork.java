@@ -30,6 +30,8 @@ public final class SimulatedNetwork {
 
   private static final class Link {
     private boolean isBlocked;
+    private boolean isStalled;
+    private long delayMicros;
     private long lastArrivalMicros;
   }
 
@@ -76,6 +78,15 @@ public final class SimulatedNetwork {
     getLink(source, target).isBlocked = true;
   }
 
+  /** Drops the packets from {@code source} to {@code target} until either resets the connection. */
+  public void stallConnection(SimulatedMachine source, SimulatedMachine target) {
+    getLink(source, target).isStalled = true;
+  }
+
+  public void setLinkDelay(SimulatedMachine source, SimulatedMachine target, long delayMillis) {
+    getLink(source, target).delayMicros = 1_000 * delayMillis;
+  }
+
   /** Blocks both directions between the machines of {@code side} and all others. */
   public void isolateMachines(Collection<SimulatedMachine> side) {
     for (SimulatedMachine other : machines.values()) {
@@ -98,6 +109,11 @@ public final class SimulatedNetwork {
     return machines.get(address);
   }
 
+  void resetConnection(SimulatedMachine source, SimulatedMachine target) {
+    getLink(source, target).isStalled = false;
+    getLink(target, source).isStalled = false;
+  }
+
   FrameFilter getFrameFilter() {
     return frameFilter;
   }
@@ -105,7 +121,7 @@ public final class SimulatedNetwork {
   /** Runs {@code onArrival} zero, one or two times, when a packet reaches {@code target}. */
   void sendPacket(SimulatedMachine source, SimulatedMachine target, Runnable onArrival) {
     Link link = getLink(source, target);
-    if (link.isBlocked || random.nextDouble() < conditions.lossProbability) {
+    if (link.isBlocked || link.isStalled || random.nextDouble() < conditions.lossProbability) {
       return;
     }
     Runnable delivery =
@@ -117,6 +133,7 @@ public final class SimulatedNetwork {
     long nowMicros = scheduler.getTimeMicros();
     long latencyMicros =
         random.nextLong(conditions.latencyMicros / 5, conditions.latencyMicros + 1)
+            + link.delayMicros
             + delayMicrosByMachine.getOrDefault(source, 0L)
             + delayMicrosByMachine.getOrDefault(target, 0L);
     link.lastArrivalMicros = Math.max(link.lastArrivalMicros, nowMicros + latencyMicros);

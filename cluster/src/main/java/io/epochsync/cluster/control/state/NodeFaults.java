@@ -9,8 +9,9 @@ import java.util.List;
  * @param hasDiskShortage see {@link io.epochsync.cluster.spi.DataPlane#hasDiskShortage}
  * @param isDiskFull whether its log takes only the entries that cannot commit without it
  * @param isDiskHung whether the disk of its log or of its store does not respond
- * @param unreachableNodes the peers that have not answered it for several seconds
- * @param longUnreachableNodes those of them that have not answered it for the replacement timeout
+ * @param unreachableNodes the peers that have not answered it for several seconds, or whose links
+ *     are slow or flapping
+ * @param longUnreachableNodes those of them for which that has lasted for the replacement timeout
  */
 public record NodeFaults(
     boolean hasDiskShortage,

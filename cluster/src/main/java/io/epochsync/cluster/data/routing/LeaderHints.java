@@ -60,14 +60,17 @@ final class LeaderHints {
     return candidates.isEmpty() ? nodes : candidates;
   }
 
-  /** Returns the nodes that have failed a call recently, and have not responded since. */
+  /**
+   * Returns the nodes that have failed a call recently, and have not responded since, and those
+   * with degraded links.
+   */
   List<Integer> listFailedNodes() {
     if (failureMillisByNode.isEmpty()) {
-      return List.of();
+      return view.getDegradedPeers();
     }
     long expiryMillis = loop.getMonotonicMillis() - FAILURE_RETENTION_MILLIS;
     failureMillisByNode.values().removeIf(failureMillis -> failureMillis < expiryMillis);
-    return List.copyOf(failureMillisByNode.keySet());
+    return Lists.union(List.copyOf(failureMillisByNode.keySet()), view.getDegradedPeers());
   }
 
   /** Records that {@code node} has responded, and has named {@code leader}. */

@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Sends requests to the leader of a partition, wherever it is, and retries until the request
  * timeout. A request to a leader on this shard is not serialized. A follower relays a request to a
- * leader that has failed the caller, because only their link may be cut.
+ * leader that has failed the caller, because only their link may be cut, slow or flapping.
  *
  * <p>A silent attempt is repeated when the leader changes or its timeout ends. Its success still
  * counts until the request timeout, because the leader may only be slow. Owned by the event loop.
@@ -370,7 +370,8 @@ public final class PartitionRouter implements LeaderCaller {
       List<Integer> nodes =
           leader == RaftGroup.NO_LEADER ? hints.listCandidates(partition) : List.of(leader);
       // A follower still hears its leader if only the other direction of their link is cut.
-      if (attemptCount % 2 == 1 && hints.listFailedNodes().contains(leader)) {
+      int relayParity = view.getDegradedPeers().contains(leader) ? 0 : 1;
+      if (attemptCount % 2 == relayParity && hints.listFailedNodes().contains(leader)) {
         List<Integer> relays =
             Lists.subtract(hints.listCandidates(partition), List.of(leader, view.getLocalNode()));
         if (!relays.isEmpty()) {

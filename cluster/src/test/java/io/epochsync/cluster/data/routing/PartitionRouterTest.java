@@ -72,6 +72,8 @@ final class PartitionRouterTest {
                 1,
                 "getLocalNode",
                 0,
+                "getDegradedPeers",
+                List.of(),
                 "isIsolated",
                 false,
                 "getReplicaNodes",
