@@ -58,3 +58,16 @@ cold, and each waited 1.7 s for the lost node's lease before it finished a fence
 admitted bulk writes also run ahead of page builds, because their commands hold the admission window. The gain of neither was measured alone.
 
 Not changed: the order of succession ignores leader counts, so one node took three of the five partitions.
+
+## Keepalives before the watch
+
+With 11 s of silence before a watch, the tablets of a lost machine set the storm's p99. A waiting request now gets one byte every 2 s, so 3 s of silence are rare enough to start a watch.
+
+| Question | Rejected | Chosen |
+| --- | --- | --- |
+| The carrier | Interim responses, which neither `fetch` nor OkHttp reports. An early 200, after which no refusal could follow. | An envelope with the real response inside, for any route |
+| The watch | Deleting it. Silence alone cannot tell a lost machine from a radio outage or a slow upload. | It stays, but only a tablet whose node is really silent starts one. The asked node counts the silence from its own earlier probes. |
+| The first request of a sync | 3 s. In a healthy storm, 1% of the lists wait over 5 s for their handshakes, and each watch is another handshake. | 5 s, as before |
+
+The cost is an estimate: the full-size storm's requests wait for about 500,000 s in all, so up to 250,000 packets, or 2% of the machines' CPU time. Between the pages of a stream the silence is still 11 s,
+because an empty frame there would start the client's timer for a slow page. Neither the cost nor the gain has been measured in a storm.

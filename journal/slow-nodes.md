@@ -60,3 +60,39 @@ A node with more than 1.5 times its share now ends the postponement. That fix ha
 
 Three servers with 4 cores, each with a full-size server's data and 6,250 writes/s in all, restarted in 62 s on `19d20936`, with zero violations. The live write p99 of 5 s was 8.5 s
 once while the first came back, and 2.8 to 9.8 s for 35 s from the stop of the third. The other two processes were then 15 and 45 s old, and led all partitions. No profile was taken.
+
+## Verdicts within seconds
+
+The detector above ignored storms, so one server that was confined to one of its four cores raised the full-size p99 to 70 s. Now that every replica has its indexes in memory, a transfer is cheap.
+`SlowNodeJudge` acts on large differences in any period, and `LeaderShares` keeps the minute-long rule for small ones. That rule now counts imports and waves as evidence, and no longer excuses a node with more work.
+
+| Signal | Outcome |
+| --- | --- |
+| The latency of a peer's probe alone | Rejected by reasoning. Consensus has a guaranteed share, so it hides a lack of cores. A pause of 80 ms adds 32 ms on average, which a healthy node in a storm has too. |
+| A node's backlog or drain rate | Rejected. A slow node's tablets are still in their handshakes, so its backlog looks short ([moving-readers.md](moving-readers.md)). |
+| Live push latency alone | Kept only from 0.5 s and 8 times the peers', because the bulk limit raises it on every node with a backlog. |
+| **The cores that a saturated process gets, its pauses, its syncs, the shortest round trip that any peer has to it, and that latency** | Chosen. None rises merely because a node has more work. All are compared with the other replicas, and lead to one action. |
+
+So the judgment is one case, but not one measurement. A mild delay must last longer than a severe one.
+
+The slow node refuses each device once. Without that limit, a tablet that reaches only this node could never sync. A push gets 503 with `replicas` and not 421, which no client expects for a push.
+
+| Fault | Method | Leaders have moved after |
+| --- | --- | --- |
+| Fewer cores, or pauses | `SlowNodeTest`, virtual time | at most 3.5 s |
+| Syncs of 400 ms, or 150 ms each way | The same | at most 7 s |
+| Stopped for 80 of every 100 ms | `slow-node.yaml` at scale 0.03, 1 core a server, a busy machine, one run | 3.6 s, of which the transfers took 0.3 s |
+| The same | 2 cores a server, an idle machine, one run | The verdict came after about 4 s. |
+
+**The catch-up p99 has not been measured.** The first of those runs was overloaded before its storm, with a generator that got 0.4 cores, and took 113 s. The second reached the end of its storm within about 7 s, but was stopped before its report.
+Four runs of scale 0.0625 at once on 32 cores did not finish loading in 200 s, and their imports were repeated after `unreachable` verdicts. The cause was not found; two runs of scale 0.03 had no such repeat.
+
+## Leases after a transfer
+
+A new leader assumed that every member held a lease, so a revoke waited 1.7 s for a node that had just stopped, or was down. It now asks the leader of the preceding term, and a stopping node releases its leases.
+Keeping the stopping node alive for one lease is simpler, but adds 1.7 s to every stop. A release can be delayed past the node's restart, so the leader does not trust it: it asks the node whether it has a replica, and
+keeps any later grant. In `LeaseHandoverTest`, both revokes take under 0.3 s.
+
+## Links
+
+A link that answered now and then never counted as cut. `LinkHistory` adds slow and flapping links, and a stalled connection is replaced. The first version probed in the tick of a reset, which failed that probe and erased the round trips that show a slow node.
