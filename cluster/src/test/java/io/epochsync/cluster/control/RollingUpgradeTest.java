@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochsync.cluster.api.AdminCall;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nodes that support only level 1 are replaced, one at a time, with nodes that support all. */
 class RollingUpgradeTest {
@@ -54,12 +56,31 @@ class RollingUpgradeTest {
   }
 
   @Test
-  void stoppedNodePreventsTheCommit() {
+  void upgradedNodeNeedNotBeUpForTheCommitAlsoUnderANewController() {
     cluster.getNodes().forEach(node -> restartWithLevels(node, LATEST));
-    cluster.stopNode(cluster.getNode(2));
-    cluster.runFor(5_000);
+    // The next controller gets no heartbeat of this one.
+    TestNode controller = cluster.getNode(cluster.waitUntilSettled().controller().leader());
+    controller.killProcess();
+    cluster.runFor(30_000);
 
-    assertRefused(LATEST, "node 2 is not up");
+    cluster.awaitResult(cluster.getService().commitFeatureLevel(AdminCall.of("admin"), LATEST));
+
+    partition.startNode(controller);
+    assertWriteLevel(LATEST);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void stoppedNodeOfTheOldReleasePreventsTheCommit(boolean wasRolledBack) {
+    cluster.getNodes().stream()
+        .filter(node -> wasRolledBack || node.getId() != 2)
+        .forEach(node -> restartWithLevels(node, LATEST));
+    cluster.runFor(5_000);
+    restartWithLevels(cluster.getNode(2), 1);
+    cluster.stopNode(cluster.getNode(2));
+    cluster.runFor(30_000);
+
+    assertRefused(LATEST, "node 2 is not up, and did not support it");
   }
 
   @Test

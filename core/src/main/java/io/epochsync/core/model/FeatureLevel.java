@@ -23,7 +23,7 @@ public final class FeatureLevel {
   /** The first level from which an upgrade needs no stop of the cluster. */
   public static final int ROLLING_UPGRADES = 5;
 
-  /** The highest level that this release can apply, and the only one that it writes. */
+  /** The highest level that this release can apply. Writers use the committed level instead. */
   public static final int LATEST = ROLLING_UPGRADES;
 
   private FeatureLevel() {}

@@ -341,16 +341,20 @@ public final class Partition {
   }
 
   /**
-   * Returns what a leader proposes for {@code command}, before any command that it prepares later.
-   * Returns null if {@code prefetch} has got loads, after which the caller tries again. A long load
-   * thus delays one command, and not every entry behind it.
+   * Returns what a leader proposes for {@code command} in an entry of {@code writeLevel}, before
+   * any command that it prepares later. Returns null if {@code prefetch} has got loads, after which
+   * the caller tries again. A long load thus delays one command, and not every entry behind it.
    */
   public @Nullable Command prepareCommand(
-      Command command, long timeMillis, Reservation reservation, Prefetch prefetch) {
+      Command command,
+      int writeLevel,
+      long timeMillis,
+      Reservation reservation,
+      Prefetch prefetch) {
     if (command instanceof Command.Push push) {
-      return decider.decidePush(push, timeMillis, reservation, prefetch);
+      return decider.decidePush(push, writeLevel, timeMillis, reservation, prefetch);
     }
-    CommandPrefetcher prefetcher = new CommandPrefetcher(this, prefetch, FeatureLevel.LATEST);
+    CommandPrefetcher prefetcher = new CommandPrefetcher(this, prefetch, writeLevel);
     prefetcher.prefetchCommand(command);
     Command redacted = store.attempt(prefetch, () -> CommandRedaction.redactCommand(this, command));
     if (prefetch.hasLoads()) {

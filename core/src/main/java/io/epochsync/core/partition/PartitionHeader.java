@@ -12,7 +12,8 @@ import java.util.Arrays;
 
 /**
  * The first row of a partition's store. It starts with the feature level of the store's format, so
- * that an older release refuses the store.
+ * that an older release refuses the store. Loading migrates a store to level 5. A later format
+ * starts with the first entry of its level, so a node can be rolled back until then.
  *
  * @param featureLevel the highest level of the applied entries
  * @param digest see {@link OutcomeDigest}; a row of release 0.1.0 has none
@@ -45,7 +46,7 @@ public record PartitionHeader(
     batch.put(
         KEY,
         new ByteWriter()
-            .writeByte(FeatureLevel.LATEST)
+            .writeByte(Math.max(FeatureLevel.ROLLING_UPGRADES, featureLevel))
             .writeVarint(appliedIndex)
             .writeVarint(lastContentId)
             .writeLong(digest)

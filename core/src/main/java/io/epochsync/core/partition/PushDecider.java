@@ -5,7 +5,6 @@ import io.epochsync.core.command.Command;
 import io.epochsync.core.command.DecidedWrites;
 import io.epochsync.core.command.Decision;
 import io.epochsync.core.command.LogEntry;
-import io.epochsync.core.model.FeatureLevel;
 import io.epochsync.core.patient.HashedEntry;
 import io.epochsync.core.patient.IdempotencyKeys;
 import io.epochsync.core.patient.JournalEntry;
@@ -63,7 +62,11 @@ final class PushDecider {
    * Returns null, and decides nothing, if {@code prefetch} has got loads.
    */
   Command.@Nullable EncodedPush decidePush(
-      Command.Push request, long timeMillis, Reservation reservation, Prefetch prefetch) {
+      Command.Push request,
+      int writeLevel,
+      long timeMillis,
+      Reservation reservation,
+      Prefetch prefetch) {
     @Nullable PatientCopy[] copies = prefetchCopies(request, prefetch);
     Command.Push push =
         copies == null
@@ -72,7 +75,7 @@ final class PushDecider {
     if (copies == null || push == null) {
       return null;
     }
-    Batch batch = new Batch(push, copies, FeatureLevel.LATEST, timeMillis);
+    Batch batch = new Batch(push, copies, writeLevel, timeMillis);
     batch.decideSeparately(prefetch);
     if (prefetch.hasLoads()) {
       return null;

@@ -12,6 +12,7 @@ import io.epochsync.core.memory.NativeMemory;
 import io.epochsync.core.memory.Payload;
 import io.epochsync.core.message.Outbox;
 import io.epochsync.core.model.Author;
+import io.epochsync.core.model.FeatureLevel;
 import io.epochsync.core.page.PagePlan;
 import io.epochsync.core.page.PagePlanner;
 import io.epochsync.core.page.PageScope;
@@ -93,10 +94,12 @@ public final class TestReplica implements BuildCache, PartitionListener {
 
   public Command prepareCommand(Command command, long timeMillis, Reservation reservation) {
     Prefetch prefetch = new Prefetch();
-    Command prepared = partition.prepareCommand(command, timeMillis, reservation, prefetch);
+    Command prepared =
+        partition.prepareCommand(command, FeatureLevel.LATEST, timeMillis, reservation, prefetch);
     while (prepared == null) {
       prefetch.takeLoads().forEach(load -> load.job().apply(store).install());
-      prepared = partition.prepareCommand(command, timeMillis, reservation, prefetch);
+      prepared =
+          partition.prepareCommand(command, FeatureLevel.LATEST, timeMillis, reservation, prefetch);
     }
     prefetch.releaseItems();
     return prepared;

@@ -4,6 +4,7 @@ import io.epochsync.cluster.api.ClusterStatus.NodeHealth;
 import io.epochsync.cluster.api.ClusterStatus.NodeMode;
 import io.epochsync.cluster.control.planning.CopysetPlanner;
 import io.epochsync.cluster.control.planning.EvacuationPlanner;
+import io.epochsync.cluster.control.planning.FeatureLevelPlanner;
 import io.epochsync.cluster.control.planning.LeaderPlanner;
 import io.epochsync.cluster.control.planning.LeaderTransfer;
 import io.epochsync.cluster.control.planning.LoadPlanner;
@@ -24,6 +25,7 @@ import io.epochsync.cluster.control.state.OriginRecord;
 import io.epochsync.cluster.control.state.Placement;
 import io.epochsync.cluster.control.state.RecentCalls;
 import io.epochsync.cluster.control.state.StateRecord;
+import io.epochsync.cluster.control.state.SupportedLevelsRecord;
 import io.epochsync.cluster.control.state.TeamRecord;
 import io.epochsync.cluster.runtime.ControlConfig;
 import java.util.ArrayList;
@@ -117,6 +119,9 @@ final class Balancer {
     List<StateRecord> records = NodePlanner.registerNodes(state, detector.getDescriptors());
     if (records.isEmpty()) {
       records = NodePlanner.planModes(state, observation);
+    }
+    if (records.isEmpty()) {
+      records = FeatureLevelPlanner.recordSupportedLevels(state, observation);
     }
     if (records.isEmpty()) {
       records = planSigningKey();
@@ -259,6 +264,8 @@ final class Balancer {
               Objects.toString(placement.leaving(), "none"));
       case CursorKeyRing ring ->
           LOGGER.info("Cursor key {} signs new cursors", ring.getSigningKeyId());
+      case SupportedLevelsRecord supported ->
+          LOGGER.info("Node {} supports {}", supported.node(), supported.levels());
       case ClusterSettings _,
           RecentCalls _,
           TeamRecord _,

@@ -34,6 +34,7 @@ public final class ClusterState {
   private final NavigableMap<Long, StateRecord> recordsByVersion = new TreeMap<>();
   private final Map<RecordId, Long> versionsById = new HashMap<>();
   private final NavigableMap<Integer, NodeRecord> nodes = new TreeMap<>();
+  private final Map<Integer, LevelRange> levelsByNode = new HashMap<>();
   private final NavigableMap<Integer, Placement> placements = new TreeMap<>();
   private final Map<String, TeamRef> teams = new ConcurrentHashMap<>();
   private final NavigableMap<String, TeamRef> sortedTeams = new TreeMap<>();
@@ -155,6 +156,11 @@ public final class ClusterState {
     return Collections.unmodifiableCollection(nodes.values());
   }
 
+  /** Returns the levels of the {@link SupportedLevelsRecord} of {@code node}, or null. */
+  public @Nullable LevelRange findSupportedLevels(int node) {
+    return levelsByNode.get(node);
+  }
+
   public @Nullable NodeRecord findNode(int node) {
     return nodes.get(node);
   }
@@ -260,6 +266,7 @@ public final class ClusterState {
               level >= FeatureLevel.CHECKED_WRITES && level <= FeatureLevel.ATOMIC_CALLS
                   ? FeatureLevel.ROLLING_UPGRADES
                   : level;
+      case SupportedLevelsRecord(int node, LevelRange levels) -> levelsByNode.put(node, levels);
       case NodeRecord node -> {
         nodes.put(node.getId(), node);
         clientUrls =

@@ -18,7 +18,8 @@ public sealed interface StateRecord
         RecentCalls,
         HistoryRecord,
         OriginRecord,
-        InconsistencyRecord {
+        InconsistencyRecord,
+        SupportedLevelsRecord {
   /** The ordinals are part of the format, so new types go last. */
   enum Type {
     @Tag(0)
@@ -40,7 +41,9 @@ public sealed interface StateRecord
     @Tag(8)
     ORIGIN,
     @Tag(9)
-    INCONSISTENCY
+    INCONSISTENCY,
+    @Tag(10)
+    SUPPORTED_LEVELS
   }
 
   Type getType();
@@ -65,6 +68,7 @@ public sealed interface StateRecord
       case HISTORY -> HistoryRecord.readContent(reader);
       case TEAM -> TeamRecord.readContent(reader);
       case CURSOR_KEYS -> CursorKeyRing.readContent(reader);
+      case SUPPORTED_LEVELS -> SupportedLevelsRecord.readContent(reader);
       case FEATURE_LEVEL -> FeatureLevelRecord.readContent(reader);
     };
   }

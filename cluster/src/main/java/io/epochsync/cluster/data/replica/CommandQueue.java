@@ -83,6 +83,7 @@ public final class CommandQueue {
 
   private record Pending(
       byte[] encoded,
+      int writeLevel,
       long weight,
       CommandDeadline deadline,
       Reservation reservation,
@@ -250,19 +251,25 @@ public final class CommandQueue {
             command instanceof Command.Review
                 ? shortages.releaseLimits.getFollowerLimitBytes(replica.partition)
                 : Long.MAX_VALUE);
+    int writeLevel = replica.getWriteLevel();
     return replica.loader.runOperation(
         bulkWeight > 0 ? EventLoop.Priority.BULK_WRITE : EventLoop.Priority.URGENT,
         prefetch ->
             closure == null
                 ? replica
                     .getState()
-                    .prepareCommand(command, loop.getWallMillis(), reservation, prefetch)
+                    .prepareCommand(
+                        command, writeLevel, loop.getWallMillis(), reservation, prefetch)
                 : command,
-        prepared -> enqueuePrepared(prepared, reservation, deadline, bulkWeight));
+        prepared -> enqueuePrepared(prepared, writeLevel, reservation, deadline, bulkWeight));
   }
 
   private CompletableFuture<CommandResult> enqueuePrepared(
-      Command command, Reservation reservation, CommandDeadline deadline, long bulkWeight) {
+      Command command,
+      int writeLevel,
+      Reservation reservation,
+      CommandDeadline deadline,
+      long bulkWeight) {
     if (closure != null) {
       return failedFuture(closure);
     }
@@ -295,6 +302,7 @@ public final class CommandQueue {
     Pending pending =
         new Pending(
             encoded,
+            writeLevel,
             // A large release ends its entry, so that no entry loads the writes of several.
             StoredReleases.readsHeldWrites(command)
                 ? MAX_ENTRY_WEIGHT
@@ -365,9 +373,12 @@ public final class CommandQueue {
     List<byte[]> commands = new ArrayList<>();
     List<Pending> proposed = new ArrayList<>();
     long timeMillis = loop.getWallMillis();
+    int writeLevel = replica.getWriteLevel();
     for (long weight = 0; weight < MAX_ENTRY_WEIGHT && !queue.isEmpty(); ) {
       Pending pending = queue.remove();
-      if (pending.deadline.hasPassed(view.getLocalNode(), loop)) {
+      // A command that was prepared before a level was committed is repeated like a late one.
+      if (pending.writeLevel != writeLevel
+          || pending.deadline.hasPassed(view.getLocalNode(), loop)) {
         pending.cancelReservations();
         loop.execute(() -> pending.result.completeExceptionally(CommandDeadline.createFailure()));
         continue;
@@ -381,7 +392,7 @@ public final class CommandQueue {
     }
     long proposalMillis = loop.getMonotonicMillis();
     lastProposalMillis = proposalMillis;
-    byte[] payload = LogEntry.encode(replica.getWriteLevel(), timeMillis, commands);
+    byte[] payload = LogEntry.encode(writeLevel, timeMillis, commands);
     uncommittedCount++;
     CompletableFuture<Object> proposal = replica.getGroup().propose(payload);
     // Only an immediate failure is a refusal. After a later one, the entry can still commit.
