@@ -15,15 +15,6 @@ public record Guards(List<Guard> elements, boolean isEnforced) {
     return elements.isEmpty();
   }
 
-  public boolean hasLock() {
-    for (int index = 0; index < elements.size(); index++) {
-      if (elements.get(index).kind() == Guard.Kind.LOCK) {
-        return true;
-      }
-    }
-    return false;
-  }
-
   /** Returns about the encoded size of {@code guards}. */
   public static int estimateBytes(List<Guard> guards) {
     int byteCount = 0;

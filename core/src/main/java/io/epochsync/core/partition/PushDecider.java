@@ -220,7 +220,6 @@ final class PushDecider {
               && candidate.hashed.keyMillis()
                   < home.timeMillis() - IdempotencyKeys.RETENTION_MILLIS;
       return isExpiringDuplicate
-          || (candidate.isChained && candidate.mutation.guards().hasLock())
           || (followsHold && WriteRules.hasImplicitDependencies(home.author(), candidate.mutation));
     }
 

@@ -31,6 +31,8 @@ public final class WriteView extends Cache.Item {
   /** Answers repeated keys while {@link #image} is not loaded, without decoding a record. */
   private @Nullable CachedImage ledgerImage;
 
+  private @Nullable OpenLocks openLocks;
+
   private int firstPendingSlot = PendingEntries.NO_SLOT;
   private int lastPendingSlot = PendingEntries.NO_SLOT;
   private int pendingCount;
@@ -160,6 +162,11 @@ public final class WriteView extends Cache.Item {
     if (hasPendingEntries() && copy.getEntryCount() >= abandonedEntryCount) {
       discard();
     }
+  }
+
+  OpenLocks getOpenLocks() {
+    openLocks = openLocks == null ? new OpenLocks() : openLocks;
+    return openLocks;
   }
 
   boolean hasPendingEntries() {

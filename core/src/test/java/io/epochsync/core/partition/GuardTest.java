@@ -17,7 +17,10 @@ import io.epochsync.protocol.MutationResult.Conflict;
 import io.epochsync.protocol.MutationResult.Reason;
 import io.epochsync.protocol.Operation;
 import io.epochsync.protocol.Operations;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -75,18 +78,59 @@ class GuardTest extends PatientFixture {
   }
 
   @Test
-  void onePushCreatesSignsAndEditsARecordWithoutBeingRoutedAgain() {
+  void editInThePushThatCreatesAndSignsItsRecordIsHeld() {
     Guard lock = new Guard(Guard.Kind.LOCK, "visits", "visit", "isSigned", "true");
+    Mutation edit = createGuarded("edit", lock, Operation.delete("visit"));
     applyInterruption();
     Command push =
         decidePush(
             createGuarded("new", lock, Operation.create("visit")),
             createGuarded("sign", lock, Operation.update("visit", Field.of("isSigned", "true"))),
-            createGuarded("edit", lock, Operation.delete("visit")));
+            edit);
 
+    // The edit is routed again if it needs an image that the push has not loaded.
     assertThat(((CommandResult.Written) cluster.commitCommand(home.partition(), push)).outcomes())
-        .map(outcome -> ((WriteOutcome.Decided) outcome).result())
-        .containsExactly(createApplied(2), createApplied(3), VIOLATION);
+        .startsWith(
+            new WriteOutcome.Decided(createApplied(2)), new WriteOutcome.Decided(createApplied(3)));
+    assertThat(writeMutation(NURSE, edit)).isEqualTo(VIOLATION);
+  }
+
+  /** Unguarded writes and releases change the locks that the view has found open. */
+  @Test
+  void locksFollowRandomChangesOfTheirRecords() {
+    Random random = new Random(1);
+    Map<String, String> statuses = new HashMap<>();
+    for (int step = 0; step < 600; step++) {
+      String record = "visit" + random.nextInt(1 + random.nextInt(7));
+      String status = List.of("\"signed\"", "\"open\"", "\"draft\"").get(random.nextInt(3));
+      Operation operation =
+          switch (random.nextInt(8)) {
+            case 0 -> Operation.delete(record);
+            case 1 -> new Operation(Operation.Kind.CREATE, record, List.of(), List.of("status"));
+            case 2, 3, 4 -> Operation.create(record, Field.of("status", status));
+            default -> Operation.create(record, Field.of("note" + random.nextInt(20), "1"));
+          };
+      String key = "k" + step;
+      if (random.nextInt(3) == 0) {
+        writeAtVersion(key, NURSE, 1 + step, operation);
+      } else {
+        Guard lock = new Guard(Guard.Kind.LOCK, "visits", record, "status", "\"signed\"");
+        boolean isLocked = "\"signed\"".equals(statuses.get(record));
+        assertThat(
+                writeMutation(NURSE, createGuarded(key, lock, operation).withBaseVersion(1 + step))
+                    .reason())
+            .as("step %d", step)
+            .isEqualTo(isLocked ? Reason.RULE_VIOLATION : null);
+        if (isLocked) {
+          resolveHeldWrite(key, true);
+        }
+      }
+      if (operation.set().isEmpty()) {
+        statuses.remove(record);
+      } else if (operation.set().getFirst().name().equals("status")) {
+        statuses.put(record, status);
+      }
+    }
   }
 
   @Test

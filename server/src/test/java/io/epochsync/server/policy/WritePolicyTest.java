@@ -146,7 +146,9 @@ final class WritePolicyTest {
 
     Push guarded = parsed.mapMutations(mutation -> POLICY.attachGuards(mutation, Set.of()));
 
-    assertThat(guarded.mutations()).hasSize(132).allMatch(mutation -> mutation.guards().hasLock());
+    assertThat(guarded.mutations())
+        .hasSize(132)
+        .allMatch(mutation -> mutation.guards().elements().size() == 1000);
     assertThat(guarded.entries().subList(132, 140))
         .allMatch(entry -> entry.rejection().status() == MutationResult.Status.RETRY);
   }
