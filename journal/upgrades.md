@@ -29,6 +29,12 @@ status `settled`.
 Nodes learn a new level at different times, so a leader writes at the higher of its cached level and the highest level that
 its partition has applied. That level is also the format version of the partition's store.
 
+A command is prepared at that level. If the level rises before its entry is proposed, the command fails like a late one and is repeated, so that no entry
+has decisions of other rules.
+
+The commit once needed every node to be up, which a large cluster rarely is. The controller now stores a node's range from the time when it first exceeds
+the committed level. Storing every range would have added entries to clusters that never upgrade. A node that is rolled back while it is down exits at its start.
+
 0.1.0 closes a connection without a reply if the handshake has another version, which looks like a stopped node. It does
 reply to a version 1 handshake before it checks the cluster ID. The startup check therefore sends one with cluster ID 0.
 A discovery request would also get a reply, but would register an unknown node in the old cluster.
