@@ -38,7 +38,7 @@ import {
   PHONE_VIEWPORT,
 } from './support/page.js';
 
-before(openConsole);
+before(() => openConsole());
 
 after(closeConsole);
 
