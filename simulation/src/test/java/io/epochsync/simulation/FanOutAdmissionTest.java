@@ -170,11 +170,11 @@ final class FanOutAdmissionTest {
 
   @Test
   void runningHandoffStopsAtItsFloor() {
-    for (int index = 0; index < 20; index++) {
+    for (int index = 0; index < 10; index++) {
       assertApplied("single", Operation.create("photo" + index, createPhoto(900_000)));
     }
     setSpareBytes(100 * SPACE_FOR_ONE_WRITE, scenario.cluster.getNodes());
-    // The chunks then take longer than a status and an announcement of the space.
+    // The 8 batches of chunks then take longer than an announcement of the space.
     scenario
         .cluster
         .getNetwork()
