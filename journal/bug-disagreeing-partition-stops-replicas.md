@@ -6,7 +6,7 @@ An independent tester (a model) found it, with disks that were copied 1 s apart.
 
 **Fix.** A leader accepts no message from a partition that it has not compared, and none at all once the cluster is closed permanently.
 
-**What remains.** If the partition with the evidence is unreachable for over 3 s, a third one can still deliver such an answer.
+A third partition could [still deliver such an answer](bug-answer-precedes-evidence-of-loss.md).
 
 **Test.** `LostHistoryTest.partitionOnAnOldDiskAppliesNoAnswerToALostRequest`
 

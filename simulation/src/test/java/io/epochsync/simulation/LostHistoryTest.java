@@ -168,20 +168,8 @@ final class LostHistoryTest {
   /** Untrimmed answers to lost requests wait in the outboxes of the other nodes. */
   @Test
   void partitionOnAnOldDiskAppliesNoAnswerToALostRequest() {
-    Scenario scenario =
-        new Scenario(new ClusterShape(3, 6, 1, 1 << 20, 1L << 30, Long.MAX_VALUE, 300_000));
+    Scenario scenario = loseMovesOnNode(2);
     List<SimulatedNode> nodes = scenario.cluster.getNodes();
-    for (int index = 0; index < USER_COUNT; index++) {
-      scenario.importPatient("p" + index, "north");
-    }
-    scenario.scheduler.runFor(2_000);
-    List<SimulatedNode.Backup> oldCopies = nodes.stream().map(SimulatedNode::createBackup).toList();
-    for (int index = 0; index < USER_COUNT; index++) {
-      scenario.awaitResult(scenario.administrator.assignPatient("p" + index, List.of("south")));
-    }
-    scenario.cluster.getCheckers().disableChecks();
-    nodes.forEach(SimulatedNode::killProcess);
-    nodes.getLast().restoreBackup(oldCopies.getLast());
 
     startNodes(scenario, nodes);
 
@@ -192,6 +180,20 @@ final class LostHistoryTest {
         "copies of the closed cluster are ready",
         60_000,
         () -> nodes.stream().allMatch(SimulatedNode::isReady));
+  }
+
+  /** The new home reports a move, whose loss only the comparison with the old home can prove. */
+  @ParameterizedTest
+  @CsvSource({"0, 1", "0, 2", "1, 0", "1, 2", "2, 0", "2, 1"})
+  void answerThatPrecedesTheEvidenceOfALossStopsNoReplica(int restoredNode, int lateNode) {
+    Scenario scenario = loseMovesOnNode(restoredNode);
+    List<SimulatedNode> nodes = scenario.cluster.getNodes();
+
+    Lists.subtract(nodes, List.of(nodes.get(lateNode))).forEach(SimulatedNode::startProcess);
+    scenario.scheduler.runFor(10_000);
+    startNodes(scenario, List.of(nodes.get(lateNode)));
+
+    assertThat(nodes).allMatch(node -> node.getProcess().isClosed() && node.isReady());
   }
 
   @ParameterizedTest
@@ -411,6 +413,25 @@ final class LostHistoryTest {
       scenario.scheduler.runFor(10_000);
       assertThat(scenario.cluster.getNodes()).allMatch(node -> node.getProcess().isClosed());
     }
+  }
+
+  /** Returns a stopped cluster in which {@code restoredNode} has its disk from before the moves. */
+  private static Scenario loseMovesOnNode(int restoredNode) {
+    Scenario scenario =
+        new Scenario(new ClusterShape(3, 6, 1, 1 << 20, 1L << 30, Long.MAX_VALUE, 300_000));
+    List<SimulatedNode> nodes = scenario.cluster.getNodes();
+    for (int index = 0; index < USER_COUNT; index++) {
+      scenario.importPatient("p" + index, "north");
+    }
+    scenario.scheduler.runFor(2_000);
+    List<SimulatedNode.Backup> oldCopies = nodes.stream().map(SimulatedNode::createBackup).toList();
+    for (int index = 0; index < USER_COUNT; index++) {
+      scenario.awaitResult(scenario.administrator.assignPatient("p" + index, List.of("south")));
+    }
+    scenario.cluster.getCheckers().disableChecks();
+    nodes.forEach(SimulatedNode::killProcess);
+    nodes.get(restoredNode).restoreBackup(oldCopies.get(restoredNode));
+    return scenario;
   }
 
   private static String findUserWithDirectoryOn(SimulatedNode node) {

@@ -366,6 +366,11 @@ public final class Directory {
     return entry != null && entry.hasUrgentRequest();
   }
 
+  public boolean hasStartedOperation(Target target) {
+    DirectoryEntry entry = findEntry(target);
+    return entry != null && entry.progress != null;
+  }
+
   public void receiveReport(Target target, long timeMillis) {
     DirectoryEntry entry = Objects.requireNonNull(findEntry(target));
     Progress progress =

@@ -31,8 +31,14 @@ final class MessageApplier {
     this.partition = partition;
   }
 
-  /** Returns false, and does not apply {@code message}, if it lacks a decision that holds. */
+  /**
+   * Returns false, and does not apply {@code message}, if it depends on lost state or lacks a
+   * decision that holds.
+   */
   boolean apply(Message message, List<PurgeDecision> decisions, long timeMillis) {
+    if (dependsOnLostState(message)) {
+      return false;
+    }
     switch (message) {
       case Message.Mirror mirror -> {
         Team team = partition.getOrCreateTeam(mirror.team());
@@ -118,6 +124,33 @@ final class MessageApplier {
     }
     announceRemoval(message);
     return true;
+  }
+
+  /**
+   * After a loss of committed entries, such a message can arrive before the comparison with another
+   * partition closes the cluster. It must not stop the replicas, which the export needs.
+   */
+  private boolean dependsOnLostState(Message message) {
+    return switch (message) {
+      case Message.Report report -> !partition.getDirectory().hasStartedOperation(report.target());
+      case Message.ReportFindings report -> lacksEntry(report.patient());
+      case Message.ReportAbsence report -> lacksEntry(report.patient());
+      case Message.Mirror mirror -> {
+        PatientCopy copy = partition.findCopy(mirror.team(), mirror.patient());
+        yield copy == null || copy.getVersion() + 1 != mirror.version();
+      }
+      case Message.Reassign reassign -> lacksCopy(reassign.team(), reassign.patient());
+      case Message.Move move -> dependsOnLostState(move.reassign());
+      case Message.Resume resume -> dependsOnLostState(resume.reassign());
+      case Message.Barrier barrier -> lacksCopy(barrier.team(), barrier.patient());
+      case Message.Activate activate -> lacksCopy(activate.team(), activate.patient());
+      case Message.Evict evict -> !evict.isPurge() && lacksCopy(evict.team(), evict.patient());
+      default -> false;
+    };
+  }
+
+  private boolean lacksEntry(String patient) {
+    return partition.getDirectory().findPatient(patient) == null;
   }
 
   private void admitTransfer(Message.Admit admit) {

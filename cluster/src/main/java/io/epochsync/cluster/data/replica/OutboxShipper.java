@@ -199,7 +199,14 @@ public final class OutboxShipper {
     Futures.onComplete(
         loop,
         byteCount >= MAX_BATCH_BYTES ? fullBatches.submit(1, call) : call.get(),
-        result -> finishBatch(link, byteCount, ((CommandResult.Delivered) result).sequence()),
+        result -> {
+          long appliedSequence = ((CommandResult.Delivered) result).sequence();
+          if (appliedSequence > sequence) {
+            finishBatch(link, byteCount, appliedSequence);
+          } else {
+            retryUnappliedBatch(link, sequence + 1);
+          }
+        },
         failure -> {
           failWaiters(link, failure);
           retrier.scheduleRetry(failure, ++link.failureCount, () -> releaseBatch(link));
@@ -224,6 +231,15 @@ public final class OutboxShipper {
                 link.outbox.getDestination(),
                 PartitionLeader.EXECUTE,
                 new Command.Deliver(store.partition, sequence + 1, fragments)));
+  }
+
+  /** The first retry has no delay, because a purge may only need a new decision. */
+  private void retryUnappliedBatch(Link link, long firstSequence) {
+    retrier.scheduleRetry(
+        new UnavailableException(
+            "partition " + link.outbox.getDestination() + " cannot apply message " + firstSequence),
+        link.failureCount++,
+        () -> releaseBatch(link));
   }
 
   private void releaseBatch(Link link) {
