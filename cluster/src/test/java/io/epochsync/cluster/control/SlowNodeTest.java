@@ -127,6 +127,22 @@ final class SlowNodeTest {
   }
 
   @Test
+  void nodeThatServesMoreIsNotSlow() {
+    cluster.runFor(10_000);
+    TestNode busyNode = cluster.getNode(1);
+    List<Integer> leaders = listLeaders();
+    cluster.getNodes().forEach(node -> node.setCpuPressure(() -> node == busyNode ? 900 : 300));
+    cluster.getNodes().forEach(node -> node.setRequestMillis(node == busyNode ? 2_000 : 30));
+    for (long elapsedMillis = 0; elapsedMillis < 80_000; elapsedMillis += STEP_MILLIS) {
+      IntStream.range(0, PARTITION_COUNT)
+          .filter(partition -> leaders.get(partition) == busyNode.getId())
+          .forEach(partition -> busyNode.getReplica(partition).addLoad(100));
+      cluster.runFor(STEP_MILLIS);
+      assertThat(cluster.getNodes()).noneMatch(node -> node.getView().isSlow(busyNode.getId()));
+    }
+  }
+
+  @Test
   void distantZoneIsNotSlow() {
     List.of(2, 5)
         .forEach(
