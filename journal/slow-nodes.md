@@ -96,3 +96,8 @@ keeps any later grant. In `LeaseHandoverTest`, both revokes take under 0.3 s.
 ## Links
 
 A link that answered now and then never counted as cut. `LinkHistory` adds slow and flapping links, and a stalled connection is replaced. The first version probed in the tick of a reset, which failed that probe and erased the round trips that show a slow node.
+
+## Two corrections
+
+- A restart did not end a verdict, because the controller answered the new process with the old one. An independent tester (a model) found it. `SlowNodeTest.restartEndsAVerdict` covers it.
+- With copysets, a restart under bulk load left one node with 9 of 32 leaders. `LeaderShares` took its pressure for a slow processor, and it kept too few leaders afterwards. A node with a surplus is no longer judged.

@@ -113,6 +113,22 @@ final class SlowNodeTest {
   }
 
   @Test
+  void restartEndsAVerdict() {
+    cluster.runFor(10_000);
+    TestNode slowNode = cluster.getNode(1);
+    slowNode.setCpuUsage(new CpuUsage(0, 500, false, 800));
+    cluster.runFor(8_000);
+    assertThat(cluster.getStatus().nodes().get(1).slowReason()).isNotNull();
+
+    cluster.stopNode(slowNode);
+    slowNode.startProcess(false);
+    slowNode.setCpuUsage(CpuUsage.UNKNOWN);
+    cluster.runFor(8_000);
+
+    assertThat(cluster.getStatus().nodes()).allMatch(node -> node.slowReason() == null);
+  }
+
+  @Test
   void singleStallAndBusierNodesInAStormMoveNoLeader() {
     startStorm();
     Set<List<Integer>> assignments = observeLeaders(1_000);

@@ -85,7 +85,7 @@ final class Balancer {
   }
 
   LeaderPenalty getPenalty(NodeReport report) {
-    return new LeaderPenalty(shares.getCountOffset(report), judge.findVerdict(report));
+    return new LeaderPenalty(shares.getCountOffset(report), judge.updateVerdict(report));
   }
 
   /** Returns the transfers that {@code node} has not received yet. */

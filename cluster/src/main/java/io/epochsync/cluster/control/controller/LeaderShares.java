@@ -147,7 +147,8 @@ final class LeaderShares implements LeaderCapacity {
       int leaderCount = report.countPartitionLeaders();
       remainingSettlingRounds = Math.max(0, remainingSettlingRounds - 1);
       boolean hasSettled = remainingSettlingRounds == 0;
-      boolean hasItsShare = surplusCount >= -1 && (surplusCount <= 1 || offset == 0);
+      // A surplus that waits for the end of bulk load explains the pressure by itself.
+      boolean hasItsShare = Math.abs(surplusCount) <= 1;
       excess =
           pressurePermille >= MIN_PRESSURE_PERMILLE && hasSettled && hasItsShare && leaderCount > 1
               ? Math.max(0, excess + Math.min(MAX_EXCESS_PER_ROUND, ratio - TOLERATED_RATIO))

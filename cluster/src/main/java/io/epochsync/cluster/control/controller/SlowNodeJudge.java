@@ -40,10 +40,19 @@ final class SlowNodeJudge {
     return verdicts;
   }
 
-  /** Returns the verdict for the answer to {@code report}. */
-  @Nullable Verdict findVerdict(NodeReport report) {
+  /** Returns the verdict for the answer to {@code report}. A restart of the node ends it. */
+  @Nullable Verdict updateVerdict(NodeReport report) {
     TrackedNode node = nodes.get(report.descriptor().id());
-    return node == null ? report.penalty().verdict() : node.verdict;
+    if (node == null) {
+      return report.penalty().verdict();
+    }
+    // A node repeats its verdict in each report, until it gets another answer or restarts.
+    boolean hasReportedVerdict = report.penalty().verdict() != null;
+    if (node.hasReportedVerdict && !hasReportedVerdict) {
+      node.verdict = null;
+    }
+    node.hasReportedVerdict = hasReportedVerdict;
+    return node.verdict;
   }
 
   /** Call it once per round, with the latest reports of the active nodes that are up. */
@@ -81,6 +90,7 @@ final class SlowNodeJudge {
 
   private final class TrackedNode {
     @Nullable Verdict verdict;
+    boolean hasReportedVerdict;
     private NodeReport report;
     private NodeComparison.@Nullable Evidence evidence;
     private double score;
