@@ -196,6 +196,41 @@ for (const isLost of [false, true]) {
   }
 }
 
+for (const state of ['queued', 'held', 'discarded', 'dismissed']) {
+  const isDiscarded = state === 'discarded' || state === 'dismissed';
+  for (const scope of ['patient', 'records', ...(isDiscarded ? ['write'] : [])]) {
+    it(`erases the pending bytes of a lost patient's ${state} write at a purge with the scope ${scope}`, async (context) => {
+      const { patient, tablet, hooks, edit, reassignPatient, isOnDisk, openDevice } =
+        await createScenario(context);
+      const key = await tablet.write(edit);
+      await reassignPatient();
+      hooks.fetch = failUploadsAfter(0);
+      if (state !== 'queued') {
+        await tablet.sync();
+      }
+      if (isDiscarded) {
+        const path = `/v1/admin/patients/${encodeURIComponent(patient)}/held/discard`;
+        await cluster.sendRequest('POST', path, { keys: [key] });
+        await tablet.sync();
+      }
+      if (state === 'dismissed') {
+        assert.equal(await tablet.dismissWrite(key), true);
+      }
+      await tablet.close();
+      const restarted = await openDevice('tablet');
+      assert.equal(isOnDisk(), true);
+
+      await (scope === 'write'
+        ? cluster.sendRequest('POST', '/v1/admin/purges', { scope, patient, key })
+        : cluster.purgeData(patient, scope === 'records' ? ['photo'] : undefined));
+      await restarted.sync();
+
+      assert.deepEqual(await restarted.listUploads(), []);
+      assert.equal(isOnDisk(), false);
+    });
+  }
+}
+
 it('returns no download that a purge has overtaken', async (context) => {
   const { patient, tablet, hooks, edit } = await createScenario(context);
   await tablet.write(edit);

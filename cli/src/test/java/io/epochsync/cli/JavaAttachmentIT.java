@@ -186,6 +186,100 @@ final class JavaAttachmentIT {
     awaitConfirmation(purge);
   }
 
+  /** The patient is lost before the push, so no page reports its purge. */
+  @ParameterizedTest
+  @CsvSource({
+    "queued, patient", "queued, records",
+    "held, patient", "held, records",
+    "discarded, patient", "discarded, records", "discarded, write",
+    "dismissed, patient", "dismissed, records", "dismissed, write"
+  })
+  void reportedPurgeErasesThePendingBytesOfALostPatient(String state, String scope)
+      throws Exception {
+    String key = writePhoto();
+    admin.runSuccessfully("patient assign", id, "other");
+    permittedUploadCount.set(0);
+    if (!state.equals("queued")) {
+      sync(tablet);
+    }
+    if (state.equals("discarded") || state.equals("dismissed")) {
+      admin.runSuccessfully("held discard", id, key);
+      sync(tablet);
+    }
+    if (state.equals("dismissed")) {
+      assertThat(tablet.dismissWrite(key)).isTrue();
+    }
+    tablet.close();
+    tablet = openTablet();
+    assertThat(tablet.listUploads()).hasSize(1);
+    assertThat(isOnDisk()).isTrue();
+
+    String purge =
+        scope.equals("write")
+            ? admin.readJson("purge write", id, key).get("purge").asText()
+            : purge(scope);
+    sync(tablet);
+
+    assertThat(tablet.listUploads()).isEmpty();
+    assertThat(isOnDisk()).isFalse();
+    awaitConfirmation(purge);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void writePurgeErasesOnlyThePendingBytesOfThatWrite(boolean isDismissed, boolean hasFullDisk)
+      throws Exception {
+    String key = writePhoto();
+    admin.runSuccessfully("patient assign", id, "other");
+    permittedUploadCount.set(0);
+    sync(tablet);
+    admin.runSuccessfully("patient assign", id, id);
+    admin.runSuccessfully("held discard", id, key);
+    sync(tablet);
+    String otherKey =
+        tablet.write(Edit.ofAttachment(id, new Attachment("other", "image/png", new byte[7])));
+    sync(tablet);
+    if (isDismissed) {
+      assertThat(tablet.dismissWrite(key)).isTrue();
+    }
+    assertThat(tablet.readUpload(key, "photo")).isPresent();
+    admin.runSuccessfully("purge write", id, key);
+
+    // The disk fills at the request whose response reports the purge.
+    requestObserver = request -> isDiskFull |= hasFullDisk && request.path().endsWith("/status");
+    tablet.sync(Duration.ofSeconds(hasFullDisk ? 10 : 90)).exceptionally(_ -> null).join();
+
+    assertThat(isDiskFull).isEqualTo(hasFullDisk);
+    assertThat(tablet.readUpload(key, "photo").isPresent()).isFalse();
+    requestObserver = _ -> {};
+    isDiskFull = false;
+    sync(tablet);
+    assertThat(isOnDisk()).isFalse();
+    assertThat(tablet.listUploads()).extracting(Upload::key).containsExactly(otherKey);
+  }
+
+  @Test
+  void recordPurgeKeepsTheOtherAttachmentOfAHeldWrite() throws Exception {
+    String key =
+        tablet.write(
+            Edit.ofAttachment(id, createAttachment("photo"))
+                .withAttachment(new Attachment("other", "image/png", new byte[7])));
+    admin.runSuccessfully("patient assign", id, "other");
+    permittedUploadCount.set(0);
+    sync(tablet);
+
+    purge("records");
+    sync(tablet);
+
+    assertThat(tablet.listUploads()).extracting(Upload::record).containsExactly("other");
+    assertThat(isOnDisk()).isFalse();
+    permittedUploadCount.set(1);
+    sync(tablet);
+    Path file = otherDirectory.resolve("other.png");
+    admin.runSuccessfully("attachment download", id, "other", file, "--key", key);
+    assertThat(file).hasBinaryContent(new byte[7]);
+  }
+
   @Test
   void confirmsNoPurgeWhileAFullDiskKeepsThePendingBytes() throws Exception {
     String key = writePhoto();

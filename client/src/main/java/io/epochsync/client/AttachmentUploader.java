@@ -1,5 +1,6 @@
 package io.epochsync.client;
 
+import io.epochsync.client.store.StorageException;
 import io.epochsync.client.store.Upload;
 import io.epochsync.client.wire.FileMessages;
 import io.epochsync.client.wire.Problem;
@@ -119,17 +120,31 @@ final class AttachmentUploader extends TransferLoop {
   }
 
   private void handleStatus(String baseUrl, Upload upload, String code, WriteStatus status) {
+    PurgeReport purges =
+        PurgeReport.of(upload.patient(), upload.key(), true, status.result(), status.purgedRecords());
     if (status.needsRetry()) {
       retryLater(baseUrl, Problem.withoutResponse("the status of an upload is unavailable"), false);
-    } else if (status.purgedRecords().contains(upload.record())
-        || WriteQueue.isWholeWritePurged(status.result(), status.purgedRecords())) {
-      removeUpload(upload);
+    } else if (purges.coversRecord(upload.record())) {
+      eraseUploads(purges);
     } else {
       if (storeFailure(upload, code)) {
         notifyListeners(upload.withFailure(code), 0);
       }
       skipUpload();
     }
+  }
+
+  /** A sync has already run its own erasure when it waits for the uploads. */
+  private void eraseUploads(PurgeReport purges) {
+    try {
+      context.store.runUpdate(() -> purges.removeUploads(context.store));
+    } catch (StorageException e) {
+      purges.hideData(context.unsavedRemovals);
+      throw e;
+    }
+    context.store.deleteGarbage();
+    context.storage.completeErasure();
+    skipUpload();
   }
 
   /** Returns false if that is no change, or if a restore has queued the write again. */

@@ -80,7 +80,7 @@ record PendingUploads(SyncContext context) {
     List<Upload> uploads = new ArrayList<>();
     for (Upload upload : context.store.getFiles().listUploads()) {
       LocalWrite write = findWrite(upload);
-      if (!isPurged(upload, write)) {
+      if (!context.unsavedRemovals.isUploadPurged(upload)) {
         boolean isRejected = write != null && write.getState() == WriteState.REJECTED;
         uploads.add(isRejected ? upload.withFailure(Upload.WRITE_REJECTED) : upload);
       }
@@ -92,7 +92,7 @@ record PendingUploads(SyncContext context) {
   boolean isDue(Upload upload) {
     LocalWrite write = findWrite(upload);
     return context.store.getFiles().findUpload(upload) != null
-        && !isPurged(upload, write)
+        && !context.unsavedRemovals.isUploadPurged(upload)
         && (write == null || (!write.isQueued() && write.getState() != WriteState.REJECTED));
   }
 
@@ -132,15 +132,6 @@ record PendingUploads(SyncContext context) {
       }
     }
     return null;
-  }
-
-  private boolean isPurged(Upload upload, @Nullable LocalWrite write) {
-    UnsavedRemovals removals = context.unsavedRemovals;
-    return removals.isPatientPurged(upload.patient())
-        || removals.isRecordPurged(upload.patient(), upload.record())
-        || (write != null
-            && (removals.isWritePurged(write, upload.record())
-                || removals.isWritePurged(write, UnsavedRemovals.ALL_RECORDS)));
   }
 
   private @Nullable LocalWrite findWrite(Upload upload) {

@@ -80,8 +80,7 @@ final class StatusChecker extends BatchLoop {
       writeQueue.storeStatuses(batch, statuses, ResponseDecoder.decodeAccessiblePatients(body));
     } catch (StorageException e) {
       for (int index = 0; index < batch.size(); index++) {
-        WriteStatus status = statuses.get(index);
-        writeQueue.hideReportedPurges(batch.get(index), status.result(), status.purgedRecords());
+        PurgeReport.of(batch.get(index), statuses.get(index)).hideData(context.unsavedRemovals);
       }
       throw e;
     }

@@ -297,7 +297,7 @@ final class TeamUploader extends BatchLoop {
           (sequence, result) -> {
             LocalWrite write = context.store.getWrites().getWrite(sequence);
             if (write != null) {
-              writeQueue.hideReportedPurges(write, result, result.purgedRecords());
+              PurgeReport.of(write, result).hideData(context.unsavedRemovals);
             }
           });
       context.reportStorageFailure(e);

@@ -4,6 +4,7 @@ import io.epochsync.client.store.LocalStore;
 import io.epochsync.client.store.LocalWrite;
 import io.epochsync.client.store.Storage;
 import io.epochsync.client.store.StorageException;
+import io.epochsync.client.store.Upload;
 import io.epochsync.protocol.Event;
 import io.epochsync.protocol.MutationResult.Status;
 import java.util.ArrayList;
@@ -36,7 +37,7 @@ final class UnsavedRemovals {
 
   private record PurgedRecord(String patient, String record) implements Removal {}
 
-  private record PurgedWrite(String patient, long sequence, String record) implements Removal {}
+  private record PurgedWrite(String patient, String key, String record) implements Removal {}
 
   private final Storage storage;
   private final LocalStore store;
@@ -103,14 +104,20 @@ final class UnsavedRemovals {
   }
 
   boolean isWritePurged(LocalWrite write, String record) {
-    return removals.contains(new PurgedWrite(write.mutation().patient(), write.sequence(), record));
+    return removals.contains(new PurgedWrite(write.mutation().patient(), write.mutation().key(), record));
   }
 
-  /**
-   * Adds the purge of the text that {@code write} has for {@code record}, or {@link #ALL_RECORDS}.
-   */
-  void addPurgedWrite(LocalWrite write, String record) {
-    removals.add(new PurgedWrite(write.mutation().patient(), write.sequence(), record));
+  boolean isUploadPurged(Upload upload) {
+    String patient = upload.patient();
+    return isPatientPurged(patient)
+        || isRecordPurged(patient, upload.record())
+        || removals.contains(new PurgedWrite(patient, upload.key(), upload.record()))
+        || removals.contains(new PurgedWrite(patient, upload.key(), ALL_RECORDS));
+  }
+
+  /** Adds the purge of what the write {@code key} has for {@code record}, or {@link #ALL_RECORDS}. */
+  void addPurgedWrite(String patient, String key, String record) {
+    removals.add(new PurgedWrite(patient, key, record));
     updateMarker();
   }
 
@@ -218,6 +225,8 @@ final class UnsavedRemovals {
       store.purgeRecord(purge.patient(), purge.record());
     } else if (removal instanceof PurgedPatient) {
       store.purgePatient(removal.patient());
+    } else if (removal instanceof PurgedWrite purge) {
+      store.getFiles().removeUploads(upload -> upload.key().equals(purge.key()) && isUploadPurged(upload));
     }
     patientConsumer.accept(removal.patient());
   }

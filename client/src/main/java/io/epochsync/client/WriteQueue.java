@@ -171,14 +171,13 @@ final class WriteQueue {
                 // A purge during the push may have resolved the write.
                 LocalWrite write = store.getWrites().getWrite(sequence);
                 if (write != null && write.isQueued()) {
+                  PurgeReport purges = PurgeReport.of(write, result);
+                  purges.removeUploads(store);
                   replayer.recordResult(write, result);
                   boolean ownsVersion = !isDelayed && pushes.ownsVersion(sequence, result);
                   replaceWrite(
                       write,
-                      excludeReportedPurges(
-                          write.applyEvent(new WriteEvent.PushAnswer(result, ownsVersion)),
-                          result,
-                          result.purgedRecords()));
+                      purges.excludeOperations(write.applyEvent(new WriteEvent.PushAnswer(result, ownsVersion))));
                   patients.add(write.mutation().patient());
                   LocalWrite answered = store.getWrites().getWriteOrRetained(sequence);
                   if (isDelayed && answered != null && answered.hasStatus(Status.APPLIED)) {
@@ -285,16 +284,6 @@ final class WriteQueue {
           }
         });
     context.notifyPatientsChanged(patients);
-  }
-
-  /** Hides the text that a response which the storage has refused reports as purged. */
-  void hideReportedPurges(
-      LocalWrite write, @Nullable MutationResult result, List<String> purgedRecords) {
-    if (isWholeWritePurged(result, purgedRecords)) {
-      context.unsavedRemovals.addPurgedWrite(write, UnsavedRemovals.ALL_RECORDS);
-    } else {
-      purgedRecords.forEach(record -> context.unsavedRemovals.addPurgedWrite(write, record));
-    }
   }
 
   /** Checks the applied writes against the changes of a page, inside the page's transaction. */
@@ -584,6 +573,8 @@ final class WriteQueue {
 
   /** Returns whether {@code status}, which answers a call for {@code requested}, changed it. */
   private boolean storeStatus(LocalWrite requested, WriteStatus status, boolean confirmsLoss) {
+    PurgeReport purges = PurgeReport.of(requested, status);
+    purges.removeUploads(store);
     LocalWrite write = store.getWrites().getWriteOrRetained(requested.sequence());
     if (write == null) {
       return false;
@@ -599,7 +590,7 @@ final class WriteQueue {
         && write.purgeCheck().stateCount() == requested.purgeCheck().stateCount()) {
       updated = updated.withStateCount(0);
     }
-    updated = excludeReportedPurges(updated, result, status.purgedRecords());
+    updated = purges.excludeOperations(updated);
     if (confirmsLoss
         && !hasCopy(write)
         && (updated.hasStatus(Status.APPLIED) || updated.isHeldOrDiscarded())) {
@@ -685,19 +676,5 @@ final class WriteQueue {
     MutationResult result = write.result();
     PatientCopy copy = patientReader.findNewestCopy(write.mutation().patient());
     return result != null && copy != null && copy.getVersion() >= result.version();
-  }
-
-  /** The reason {@code PURGED} without any record stands for the whole patient. */
-  static boolean isWholeWritePurged(@Nullable MutationResult result, List<String> purgedRecords) {
-    Reason reason = result == null ? null : result.reason();
-    return reason == Reason.WRITE_PURGED || (reason == Reason.PURGED && purgedRecords.isEmpty());
-  }
-
-  private static LocalWrite excludeReportedPurges(
-      LocalWrite write, @Nullable MutationResult result, List<String> purgedRecords) {
-    return write.applyEvent(
-        isWholeWritePurged(result, purgedRecords)
-            ? new WriteEvent.WritePurge()
-            : new WriteEvent.RecordPurge(purgedRecords::contains));
   }
 }

@@ -67,7 +67,7 @@ public final class LocalStore implements ReplicaStore {
 
     Cache(Storage storage) {
       this.storage = storage;
-      writes = new WriteTable(storage, this::removePurgedUploads);
+      writes = new WriteTable(storage);
     }
 
     /** It is read at its first use, because that indexes all segments. */
@@ -76,14 +76,6 @@ public final class LocalStore implements ReplicaStore {
         files = new FileTable(storage);
       }
       return files;
-    }
-
-    private void removePurgedUploads(LocalWrite write) {
-      getFiles()
-          .removeUploads(
-              upload ->
-                  upload.key().equals(write.mutation().key())
-                      && write.purgedRecords().contains(upload.record()));
     }
 
     Team getOrCreateTeam(String team) {

@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +18,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class WriteTable {
   private final Storage storage;
-  private final Consumer<LocalWrite> purgeObserver;
   private final TreeMap<Long, LocalWrite> writesBySequence = new TreeMap<>();
   private final Map<String, TreeMap<Long, LocalWrite>> writesByPatient = new HashMap<>();
   private final TreeMap<Long, LocalWrite> retainedBySequence = new TreeMap<>();
@@ -27,10 +25,8 @@ public final class WriteTable {
   private final TreeMap<Long, LocalWrite> uncheckedBySequence = new TreeMap<>();
   private final Map<String, Object> revisionsByPatient = new HashMap<>();
 
-  /** {@code purgeObserver} gets each stored or deleted write that has purged records. */
-  WriteTable(Storage storage, Consumer<LocalWrite> purgeObserver) {
+  WriteTable(Storage storage) {
     this.storage = storage;
-    this.purgeObserver = purgeObserver;
   }
 
   /** Returns the highest stored sequence, or 0. */
@@ -112,7 +108,6 @@ public final class WriteTable {
 
   public void putWrite(LocalWrite write) {
     storage.putWrite(write);
-    reportPurges(write);
     if (write.isRetained()) {
       removeFromQueue(write);
     } else {
@@ -129,7 +124,6 @@ public final class WriteTable {
       return false;
     }
     storage.deleteWrite(write.sequence());
-    reportPurges(write);
     if (uncheckedBySequence.remove(write.sequence()) != null) {
       // Its text may be purged, which no page will report.
       storage.requestErasure();
@@ -137,12 +131,6 @@ public final class WriteTable {
     removeFromQueue(write);
     removeFromRetained(write);
     return true;
-  }
-
-  private void reportPurges(LocalWrite write) {
-    if (!write.purgedRecords().isEmpty()) {
-      purgeObserver.accept(write);
-    }
   }
 
   private void removeFromRetained(LocalWrite write) {

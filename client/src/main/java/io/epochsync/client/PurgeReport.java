@@ -1,0 +1,74 @@
+package io.epochsync.client;
+
+import io.epochsync.client.store.LocalStore;
+import io.epochsync.client.store.LocalWrite;
+import io.epochsync.client.store.WriteEvent;
+import io.epochsync.client.wire.WriteStatus;
+import io.epochsync.protocol.MutationResult;
+import io.epochsync.protocol.MutationResult.Reason;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a push result or a status reports as purged of the write {@code key}. It covers the write's
+ * operations and its attachments, which can outlive the operations and the write.
+ *
+ * @param records the purged records, unless {@code isWholeWrite}
+ */
+record PurgeReport(String patient, String key, boolean isWholeWrite, List<String> records) {
+  static PurgeReport of(LocalWrite write, MutationResult result) {
+    return of(write, result, result.purgedRecords());
+  }
+
+  static PurgeReport of(LocalWrite write, WriteStatus status) {
+    return of(write, status.result(), status.purgedRecords());
+  }
+
+  /**
+   * The reason {@code PURGED} without any record stands for the whole patient. For a request that
+   * names no record, it stands for all records of the write, which {@code records} may lack.
+   */
+  static PurgeReport of(
+      String patient,
+      String key,
+      boolean namesRecords,
+      @Nullable MutationResult result,
+      List<String> records) {
+    Reason reason = result == null ? null : result.reason();
+    boolean isWholeWrite =
+        reason == Reason.WRITE_PURGED
+            || (reason == Reason.PURGED && (records.isEmpty() || !namesRecords));
+    return new PurgeReport(patient, key, isWholeWrite, records);
+  }
+
+  private static PurgeReport of(
+      LocalWrite write, @Nullable MutationResult result, List<String> records) {
+    boolean namesRecords = !write.mutation().operations().isEmpty();
+    return of(write.mutation().patient(), write.mutation().key(), namesRecords, result, records);
+  }
+
+  boolean coversRecord(String record) {
+    return isWholeWrite || records.contains(record);
+  }
+
+  LocalWrite excludeOperations(LocalWrite write) {
+    return write.applyEvent(
+        isWholeWrite ? new WriteEvent.WritePurge() : new WriteEvent.RecordPurge(records::contains));
+  }
+
+  /** Runs inside a transaction. */
+  void removeUploads(LocalStore store) {
+    if (isWholeWrite || !records.isEmpty()) {
+      store
+          .getFiles()
+          .removeUploads(upload -> upload.key().equals(key) && coversRecord(upload.record()));
+    }
+  }
+
+  /** Hides the operations and the attachments, after the storage has refused their deletion. */
+  void hideData(UnsavedRemovals removals) {
+    (isWholeWrite ? Collections.singletonList(UnsavedRemovals.ALL_RECORDS) : records)
+        .forEach(record -> removals.addPurgedWrite(patient, key, record));
+  }
+}
