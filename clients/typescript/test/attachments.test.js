@@ -32,7 +32,7 @@ async function createScenario(context) {
   ]);
   const directory = createTemporaryDirectory();
   const hooks = {};
-  const openDevice = async (device) => {
+  const openDevice = async (device, options) => {
     const store = await openSqliteStore(
       join(device === 'tablet' ? directory : createTemporaryDirectory(), 'store.db'),
     );
@@ -46,6 +46,7 @@ async function createScenario(context) {
       fetch: async (url, request) =>
         (await deviceHooks.fetch?.(url, request)) ?? fetch(url, request),
       store,
+      ...options,
     });
     context.after(() => client.close());
     return client;
@@ -275,6 +276,52 @@ it('keeps the bytes and reports the failure if a colleague deletes or replaces t
   assert.deepEqual(await tablet.readUpload(key, 'photo'), bytes);
   assert.equal(await tablet.dismissUpload(key), true);
   assert.deepEqual(await tablet.listUploads(), []);
+});
+
+it('removes the uploads that own applied writes have replaced or deleted', async (context) => {
+  const { patient, bytes, tablet, edit, openDevice, download } = await createScenario(context);
+  const attachment = { mediaType: 'image/png', bytes: new Uint8Array(7) };
+  const records = ['photo', 'deleted'];
+  await tablet.write({
+    patient,
+    attachments: records.map((record) => ({ ...attachment, record })),
+  });
+  await tablet.write(edit);
+  const descriptor = (await tablet.getPatient(patient)).records.get('photo').get('$attachment');
+  await tablet.write({ patient, operations: records.map((record) => ({ op: 'delete', record })) });
+  await tablet.write(createEdit(patient, 'photo', { $attachment: descriptor }));
+  await tablet.close();
+  const restarted = await openDevice('tablet');
+
+  await restarted.sync();
+
+  assert.deepEqual(await restarted.listUploads(), []);
+  assert.deepEqual(await download(), bytes);
+});
+
+it('keeps a photo whose replacement is held', async (context) => {
+  const { tablet, hooks, edit, reassignPatient } = await createScenario(context);
+  await tablet.write(edit);
+  hooks.fetch = failUploadsAfter(0);
+  await tablet.sync();
+  await tablet.write(edit);
+  await reassignPatient();
+
+  await tablet.sync();
+
+  assert.deepEqual(await listFailures(tablet), [undefined, undefined]);
+});
+
+it('hides the pending bytes after the offline duration', async (context) => {
+  const { patient, edit, openDevice } = await createScenario(context);
+  const client = await openDevice('offline', { maxOfflineDurationMillis: 5000 });
+  await client.sync();
+  const key = await client.write(edit);
+
+  await waitUntil(async () => assert.equal(await client.getPatient(patient), undefined));
+
+  assert.ok((await client.readUpload(key, 'photo')) === undefined);
+  assert.equal((await client.listUploads()).length, 1);
 });
 
 it('confirms no purge while a full disk keeps the pending bytes', async (context) => {

@@ -1,5 +1,6 @@
 import { UnsentWritesError, UnverifiedWritesError } from '../errors.js';
 import type { ClientEvents } from '../listeners.js';
+import { ATTACHMENT_FIELD } from '../protocol/attachment.js';
 import { isTeamResync } from '../protocol/events.js';
 import type { Notice, Page } from '../protocol/events.js';
 import type { ConflictRules } from '../protocol/conflict-rules.js';
@@ -231,23 +232,33 @@ export class LocalState {
     const { operations, described } = attachments
       ? await this.uploads.describeAttachments(edit.operations, attachments)
       : { operations: edit.operations, described: [] };
+    const { superseded, restored } = await this.uploads.findDescriptorChanges(
+      edit.patient,
+      operations,
+      async (record) =>
+        (await this.readPatient(edit.patient))?.records.get(record)?.get(ATTACHMENT_FIELD),
+    );
     const key = await this.views.enqueue(
       { ...edit, operations },
       this.listVisibleTeams(),
       this.policy.getNowMillis(),
     );
+    superseded.forEach((upload) => this.uploads.put({ ...upload, supersedingKey: key }));
+    restored.forEach((upload) => this.uploads.put({ ...upload, supersedingKey: undefined }));
     described
       .filter(({ record }) => !this.replica.isRecordPurged(edit.patient, record))
       .forEach((attachment) => this.uploads.add(key, edit.patient, attachment));
     return key;
   }
 
-  /** Returns the bytes of an upload, unless they are hidden as the text of a held write would be. */
+  /** Returns the bytes of an upload, unless its patient is hidden and its write is not rejected. */
   async readVisibleUpload(upload: Upload): Promise<Uint8Array | undefined> {
     const isVisible =
-      this.listVisibleWrites().some(
-        ({ key, operations }) => key === upload.key && operations.length > 0,
-      ) || this.listVisiblePatients(undefined).includes(upload.patient);
+      (upload.failure === 'write_rejected' &&
+        this.listVisibleWrites().some(
+          ({ key, operations }) => key === upload.key && operations.length > 0,
+        )) ||
+      this.listVisiblePatients(undefined).includes(upload.patient);
     return isVisible ? this.uploads.readBytes(upload) : undefined;
   }
 

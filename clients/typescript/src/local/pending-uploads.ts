@@ -1,9 +1,11 @@
+import { MalformedDataError } from '../errors.js';
 import {
   ATTACHMENT_FIELD,
   CHUNK_BYTES,
   computeKeyHash,
   createDescriptor,
   listChunkIndexes,
+  parseDescriptor,
 } from '../protocol/attachment.js';
 import type { ValidAttachment } from '../protocol/attachment.js';
 import { JsonText } from '../protocol/json-text.js';
@@ -30,6 +32,8 @@ export interface Upload {
   readonly failure?: string | undefined;
   /** @internal */
   readonly keyHash: string;
+  /** @internal The key of this device's write that replaces or deletes it. */
+  readonly supersedingKey?: string | undefined;
 }
 
 /** An attachment whose descriptor is in the operations of an edit. */
@@ -113,6 +117,35 @@ export class PendingUploads {
     return result;
   }
 
+  /**
+   * Returns the uploads whose visible descriptor `operations` replace or delete, and those whose descriptor
+   * they set again, as a form or an undo can. Changes nothing.
+   */
+  async findDescriptorChanges(
+    patient: string,
+    operations: readonly Operation[],
+    readField: (record: string) => Promise<JsonText | undefined>,
+  ): Promise<{ superseded: Upload[]; restored: Upload[] }> {
+    const changes = { superseded: [] as Upload[], restored: [] as Upload[] };
+    for (const upload of [...this.uploadsById.values()].filter(
+      (other) => other.patient === patient,
+    )) {
+      const change = operations
+        .filter(
+          ({ op, record, set, unset }) =>
+            record === upload.record &&
+            (op === 'delete' || set.has(ATTACHMENT_FIELD) || unset.includes(ATTACHMENT_FIELD)),
+        )
+        .at(-1);
+      if (await describesUpload(change?.set.get(ATTACHMENT_FIELD), upload)) {
+        changes.restored.push(upload);
+      } else if (change && (await describesUpload(await readField(upload.record), upload))) {
+        changes.superseded.push(upload);
+      }
+    }
+    return changes;
+  }
+
   add(key: string, patient: string, { chunks, ...attachment }: DescribedAttachment): void {
     const upload = { key, patient, ...attachment };
     this.put(upload);
@@ -128,11 +161,12 @@ export class PendingUploads {
 
   /** Returns the changed upload, unless it has that `failure` already or is no longer due. */
   setFailure(upload: Upload, failure: string | undefined): Upload | undefined {
-    if (!this.isDue(upload) || this.uploadsById.get(getUploadId(upload))?.failure === failure) {
+    const stored = this.uploadsById.get(getUploadId(upload));
+    if (!stored || !this.isDue(upload) || stored.failure === failure) {
       return undefined;
     }
-    this.put({ ...upload, failure });
-    return { ...upload, failure };
+    this.put({ ...stored, failure });
+    return { ...stored, failure };
   }
 
   /** Deletes the uploads that match `predicate`, and returns whether there was one. */
@@ -168,6 +202,17 @@ export class PendingUploads {
   private isWriteRejected({ key }: Upload): boolean {
     const write = this.queue.get(key);
     return write !== undefined && getWriteState(write) === 'rejected';
+  }
+}
+
+async function describesUpload(field: JsonText | undefined, upload: Upload): Promise<boolean> {
+  try {
+    return !!field && (await computeKeyHash(parseDescriptor(field))) === upload.keyHash;
+  } catch (error) {
+    if (error instanceof MalformedDataError) {
+      return false;
+    }
+    throw error;
   }
 }
 

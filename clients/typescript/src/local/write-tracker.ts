@@ -538,6 +538,9 @@ export class WriteTracker {
     }
     if (next.result !== mutation.result) {
       this.resolvedMutations.set(next.key, next);
+      if (next.result?.status === 'applied') {
+        this.uploads.removeWhere(({ supersedingKey }) => supersedingKey === next.key);
+      }
     }
     this.batch.erasesData ||= next.operations.length < mutation.operations.length;
     return this.putMutation(next);

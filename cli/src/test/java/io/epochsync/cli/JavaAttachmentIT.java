@@ -189,13 +189,22 @@ final class JavaAttachmentIT {
   /** The patient is lost before the push, so no page reports its purge. */
   @ParameterizedTest
   @CsvSource({
-    "queued, patient", "queued, records",
-    "held, patient", "held, records",
-    "discarded, patient", "discarded, records", "discarded, write",
-    "dismissed, patient", "dismissed, records", "dismissed, write"
+    "queued, patient",
+    "queued, records",
+    "held, patient",
+    "held, records",
+    "discarded, patient",
+    "discarded, records",
+    "discarded, write",
+    "dismissed, patient",
+    "dismissed, records",
+    "dismissed, write"
   })
   void reportedPurgeErasesThePendingBytesOfALostPatient(String state, String scope)
       throws Exception {
+    // The command fails if the server has none of the records.
+    tablet.write(Edit.of(id, Operation.create("caption")));
+    sync(tablet);
     String key = writePhoto();
     admin.runSuccessfully("patient assign", id, "other");
     permittedUploadCount.set(0);
@@ -340,6 +349,56 @@ final class JavaAttachmentIT {
   }
 
   @Test
+  void removesTheUploadsThatOwnAppliedWritesHaveReplacedOrDeleted() {
+    tablet.write(Edit.ofAttachment(id, new Attachment("photo", "image/png", new byte[7])));
+    tablet.write(Edit.ofAttachment(id, createAttachment("deleted")));
+    writePhoto();
+    String descriptor =
+        tablet.getPatient(id).orElseThrow().records().get("photo").get(AttachmentDescriptor.FIELD);
+    tablet.write(Edit.of(id, Operation.delete("deleted"), Operation.delete("photo")));
+    tablet.write(
+        Edit.of(id, Operation.create("photo", Field.of(AttachmentDescriptor.FIELD, descriptor))));
+    tablet.close();
+    tablet = openTablet();
+
+    sync(tablet);
+
+    assertThat(tablet.listUploads()).isEmpty();
+    assertThat(download(openColleague()).bytes()).isEqualTo(bytes);
+  }
+
+  @Test
+  void uploadsAPhotoWhoseReplacementIsHeld() {
+    writePhoto();
+    permittedUploadCount.set(0);
+    sync(tablet);
+    tablet.write(Edit.ofAttachment(id, new Attachment("photo", "image/png", new byte[7])));
+    admin.runSuccessfully("patient assign", id, "other");
+    permittedUploadCount.set(Integer.MAX_VALUE);
+
+    sync(tablet);
+
+    admin.runSuccessfully("patient assign", id, id);
+    assertThat(download(openColleague()).bytes()).isEqualTo(bytes);
+  }
+
+  @Test
+  void hidesThePendingBytesAfterTheOfflineDuration() throws Exception {
+    SyncClient client =
+        SyncClient.open(
+            createConfig("offline").withMaxOfflineDuration(Duration.ofSeconds(5)),
+            new MemoryStorage());
+    clients.add(client);
+    sync(client);
+    String key = client.write(Edit.ofAttachment(id, createAttachment("photo")));
+
+    Conditions.waitUntil("the patient is hidden", () -> client.getPatient(id).isEmpty());
+
+    assertThat(client.readUpload(key, "photo").isPresent()).isFalse();
+    assertThat(client.listUploads()).hasSize(1);
+  }
+
+  @Test
   void followingClientPushesAndSyncsWhileItsUploadFails() throws Exception {
     permittedUploadCount.set(1);
     tablet.startFollowing();
@@ -413,7 +472,7 @@ final class JavaAttachmentIT {
     JsonNode result =
         scope.equals("patient")
             ? admin.readJson("purge patient", id)
-            : admin.readJson("purge records", id, "photo");
+            : admin.readJson("purge records", id, "photo", "caption");
     return result.get("purge").asText();
   }
 

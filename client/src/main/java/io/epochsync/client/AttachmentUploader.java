@@ -121,7 +121,8 @@ final class AttachmentUploader extends TransferLoop {
 
   private void handleStatus(String baseUrl, Upload upload, String code, WriteStatus status) {
     PurgeReport purges =
-        PurgeReport.of(upload.patient(), upload.key(), true, status.result(), status.purgedRecords());
+        PurgeReport.of(
+            upload.patient(), upload.key(), true, status.result(), status.purgedRecords());
     if (status.needsRetry()) {
       retryLater(baseUrl, Problem.withoutResponse("the status of an upload is unavailable"), false);
     } else if (purges.coversRecord(upload.record())) {
@@ -154,7 +155,7 @@ final class AttachmentUploader extends TransferLoop {
       return false;
     }
     context.store.runUpdate(
-        () -> context.store.getFiles().replaceUpload(upload.withFailure(failure)));
+        () -> context.store.getFiles().replaceUpload(stored.withFailure(failure)));
     return true;
   }
 

@@ -9,7 +9,7 @@ final class Maintenance {
   /** Erasure takes several fsyncs, so the removals within this delay share one. */
   private static final long ERASURE_DELAY_MILLIS = 2000;
 
-  private static final long EXPIRY_CHECK_INTERVAL_MILLIS = 60_000;
+  private static final long EXPIRY_CHECK_INTERVAL_MILLIS = 10_000;
 
   private final SyncContext context;
   private final PatientReader patientReader;

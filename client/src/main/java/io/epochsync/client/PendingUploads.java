@@ -1,16 +1,21 @@
 package io.epochsync.client;
 
+import io.epochsync.client.replica.RecordSet;
+import io.epochsync.client.store.FileTable;
 import io.epochsync.client.store.LocalWrite;
 import io.epochsync.client.store.Upload;
 import io.epochsync.client.store.WriteState;
 import io.epochsync.client.wire.FileMessages;
 import io.epochsync.protocol.AttachmentDescriptor;
 import io.epochsync.protocol.Field;
+import io.epochsync.protocol.MalformedDataException;
+import io.epochsync.protocol.MutationResult;
 import io.epochsync.protocol.Operation;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -69,9 +74,46 @@ record PendingUploads(SyncContext context) {
                     descriptor.mediaType(),
                     descriptor.size(),
                     descriptor.computeKeyHash(),
+                    null,
                     null),
                 content.chunks);
       }
+    }
+  }
+
+  /**
+   * Stores {@code key} in the uploads whose visible descriptor {@code edit} replaces or deletes.
+   * Call it in the transaction of that write, before the view has it.
+   */
+  void markSupersededUploads(PatientReader reader, Edit edit, String key) {
+    FileTable files = context.store.getFiles();
+    for (Upload upload : files.listUploads()) {
+      Operation change = findDescriptorChange(edit, upload);
+      if (change == null) {
+        continue;
+      }
+      // A form can save the descriptor unchanged, and an undo can restore it.
+      if (change.set().stream()
+          .anyMatch(
+              field ->
+                  field.name().equals(AttachmentDescriptor.FIELD)
+                      && describesUpload(field.getJsonText(), upload))) {
+        files.replaceUpload(upload.withSupersedingKey(null));
+      } else if (isShown(reader, upload)) {
+        files.replaceUpload(upload.withSupersedingKey(key));
+      }
+    }
+  }
+
+  /**
+   * Removes the uploads that {@code write} has superseded if it is applied, inside a transaction.
+   */
+  void removeSupersededUploads(LocalWrite write) {
+    if (write.hasStatus(MutationResult.Status.APPLIED)) {
+      context
+          .store
+          .getFiles()
+          .removeUploads(upload -> write.mutation().key().equals(upload.supersedingKey()));
     }
   }
 
@@ -117,21 +159,60 @@ record PendingUploads(SyncContext context) {
     return bytes.array();
   }
 
-  /** Returns null if the bytes are missing, or hidden as the text of a held write would be. */
+  /**
+   * Returns null if the bytes are missing, or if the patient is hidden and their write is not
+   * rejected.
+   */
   byte @Nullable [] readVisibleBytes(PatientReader reader, String key, String record) {
     for (Upload upload : listUploads()) {
       if (upload.key().equals(key) && upload.record().equals(record)) {
         boolean isVisible =
-            reader.readPatient(upload.patient()) != null
+            reader.hasView(upload.patient())
                 || reader.listUnappliedWrites().stream()
                     .anyMatch(
                         write ->
                             write.mutation().key().equals(key)
+                                && write.getState() == WriteState.REJECTED
                                 && write.listRecords().contains(record));
         return isVisible ? readBytes(upload) : null;
       }
     }
     return null;
+  }
+
+  /**
+   * Returns the last operation that deletes the record of {@code upload}, or writes its descriptor.
+   */
+  private static @Nullable Operation findDescriptorChange(Edit edit, Upload upload) {
+    return edit.operations().stream()
+        .filter(
+            operation ->
+                edit.patient().equals(upload.patient())
+                    && operation.record().equals(upload.record()))
+        .filter(
+            operation ->
+                operation.kind() == Operation.Kind.DELETE
+                    || operation.unset().contains(AttachmentDescriptor.FIELD)
+                    || operation.set().stream()
+                        .anyMatch(field -> field.name().equals(AttachmentDescriptor.FIELD)))
+        .reduce((earlier, later) -> later)
+        .orElse(null);
+  }
+
+  private static boolean isShown(PatientReader reader, Upload upload) {
+    RecordSet records = reader.readRecords(upload.patient(), upload.record()::equals);
+    Map<String, String> fields =
+        records == null ? null : records.toJsonValues().get(upload.record());
+    return fields != null && describesUpload(fields.get(AttachmentDescriptor.FIELD), upload);
+  }
+
+  private static boolean describesUpload(@Nullable String json, Upload upload) {
+    try {
+      return json != null
+          && FileMessages.parseDescriptor(json).computeKeyHash().equals(upload.keyHash());
+    } catch (MalformedDataException e) {
+      return false;
+    }
   }
 
   private @Nullable LocalWrite findWrite(Upload upload) {

@@ -104,7 +104,8 @@ final class UnsavedRemovals {
   }
 
   boolean isWritePurged(LocalWrite write, String record) {
-    return removals.contains(new PurgedWrite(write.mutation().patient(), write.mutation().key(), record));
+    return removals.contains(
+        new PurgedWrite(write.mutation().patient(), write.mutation().key(), record));
   }
 
   boolean isUploadPurged(Upload upload) {
@@ -115,7 +116,9 @@ final class UnsavedRemovals {
         || removals.contains(new PurgedWrite(patient, upload.key(), ALL_RECORDS));
   }
 
-  /** Adds the purge of what the write {@code key} has for {@code record}, or {@link #ALL_RECORDS}. */
+  /**
+   * Adds the purge of what the write {@code key} has for {@code record}, or {@link #ALL_RECORDS}.
+   */
   void addPurgedWrite(String patient, String key, String record) {
     removals.add(new PurgedWrite(patient, key, record));
     updateMarker();
@@ -226,7 +229,9 @@ final class UnsavedRemovals {
     } else if (removal instanceof PurgedPatient) {
       store.purgePatient(removal.patient());
     } else if (removal instanceof PurgedWrite purge) {
-      store.getFiles().removeUploads(upload -> upload.key().equals(purge.key()) && isUploadPurged(upload));
+      store
+          .getFiles()
+          .removeUploads(upload -> upload.key().equals(purge.key()) && isUploadPurged(upload));
     }
     patientConsumer.accept(removal.patient());
   }

@@ -137,6 +137,7 @@ final class WriteQueue {
                 replacedKey));
     store.runUpdate(
         () -> {
+          uploads.markSupersededUploads(patientReader, edit, mutation.key());
           store.getWrites().putWrite(write);
           overlay.addWrite(write);
           uploads.addUploads(write, described.contents());
@@ -177,7 +178,8 @@ final class WriteQueue {
                   boolean ownsVersion = !isDelayed && pushes.ownsVersion(sequence, result);
                   replaceWrite(
                       write,
-                      purges.excludeOperations(write.applyEvent(new WriteEvent.PushAnswer(result, ownsVersion))));
+                      purges.excludeOperations(
+                          write.applyEvent(new WriteEvent.PushAnswer(result, ownsVersion))));
                   patients.add(write.mutation().patient());
                   LocalWrite answered = store.getWrites().getWriteOrRetained(sequence);
                   if (isDelayed && answered != null && answered.hasStatus(Status.APPLIED)) {
@@ -615,6 +617,7 @@ final class WriteQueue {
             ? unpurged.applyEvent(new WriteEvent.PatientLoss())
             : unpurged;
     tracker.recordResult(write);
+    new PendingUploads(context).removeSupersededUploads(write);
     boolean isApplied = write.hasStatus(Status.APPLIED);
     if (isApplied
         && (write.mutation().operations().isEmpty()

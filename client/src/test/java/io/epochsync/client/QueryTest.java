@@ -167,7 +167,7 @@ final class QueryTest extends ScriptedClientTest {
     storeVisits(1);
     watchVisits();
     scheduler.simulateSleep(Duration.ofDays(8).toMillis());
-    scheduler.advance(60_000);
+    scheduler.advance(10_000);
     assertThat(results).containsExactly(List.of("q0"), List.of());
   }
 

@@ -58,7 +58,7 @@ public final class FileTable {
     writeIndex();
   }
 
-  /** Stores the failure of {@code upload}, which must exist. */
+  /** Stores the new state of {@code upload}, which must exist. */
   public void replaceUpload(Upload upload) {
     uploads.replace(findId(upload), upload);
     writeIndex();
@@ -142,7 +142,8 @@ public final class FileTable {
                 .writeString(upload.mediaType())
                 .writeVarint(upload.size())
                 .writeString(upload.keyHash())
-                .writeOptionalString(upload.failure()));
+                .writeOptionalString(upload.failure())
+                .writeOptionalString(upload.supersedingKey()));
     writer.writeVarint(collections.size());
     collections.forEach(
         (name, collection) ->
@@ -165,6 +166,7 @@ public final class FileTable {
               reader.readString(),
               reader.readVarintAsInt(),
               reader.readString(),
+              reader.readOptionalString(),
               reader.readOptionalString()));
     }
     for (int count = reader.readCount(); count > 0; count--) {
