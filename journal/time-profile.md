@@ -1,5 +1,7 @@
 # Where the time goes at full size
 
+[storm-after-scheduler.md](storm-after-scheduler.md) has a later table.
+
 ## Question for separate machines
 
 Release 0.4.0 took 22.8 s where its machines could move the bytes in 7.8 s. How much of that do stored states and spans, the warm-up, the
