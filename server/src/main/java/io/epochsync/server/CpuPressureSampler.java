@@ -1,12 +1,13 @@
 package io.epochsync.server;
 
 import io.epochsync.cluster.runtime.CpuUsage;
+import io.epochsync.server.SchedulerStatistics.CoreMode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
+import java.util.Map;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -44,8 +45,7 @@ final class CpuPressureSampler {
       long waitNanos,
       long processNanos,
       long pausedNanos,
-      long totalTicks,
-      long stolenTicks) {}
+      Map<String, long[]> ticksByCore) {}
 
   private final SchedulerStatistics statistics;
   private final IntSupplier coreCount;
@@ -97,19 +97,27 @@ final class CpuPressureSampler {
     }
   }
 
-  private CpuUsage computeUsage(Sample first, Sample last) {
+  @SuppressWarnings("EnumOrdinal")
+  private CpuUsage computeUsage(Sample first, Sample last) throws IOException {
     double elapsedNanos = last.timeNanos - first.timeNanos;
-    double stolenFraction =
-        (last.stolenTicks - first.stolenTicks) / (last.totalTicks - first.totalTicks + 1.0);
+    long[] ticks = statistics.sumAllowedTicks(first.ticksByCore, last.ticksByCore);
+    double totalTicks = Math.max(1, Arrays.stream(ticks).sum());
+    double stolenFraction = ticks[CoreMode.STEAL.ordinal()] / totalTicks;
+    double idleFraction =
+        (ticks[CoreMode.IDLE.ordinal()] + ticks[CoreMode.IOWAIT.ordinal()]) / totalTicks;
     double pausedFraction = (last.pausedNanos - first.pausedNanos) / elapsedNanos;
     double capacityNanos = elapsedNanos * coreCount.getAsInt() * (1 - stolenFraction);
     double waitNanos = last.waitNanos - first.waitNanos;
     double usedNanos = last.processNanos - first.processNanos + 1.0;
-    double saturation =
-        Math.min(1, (usedNanos + waitNanos) / (capacityNanos * (1 - pausedFraction)));
+    double saturation = (usedNanos + waitNanos) / (capacityNanos * (1 - pausedFraction));
+    // The hypervisor would take the same share of the idle time as of the rest.
+    double idleCores =
+        statistics.readAllowedCores().size()
+            * idleFraction
+            * (1 - stolenFraction / Math.max(1e-9, 1 - idleFraction));
     return new CpuUsage(
         toPermille((last.runNanos - first.runNanos + waitNanos) / capacityNanos),
-        toPermille(usedNanos / elapsedNanos / saturation),
+        toPermille(Math.min(coreCount.getAsInt(), usedNanos / elapsedNanos + idleCores)),
         saturation >= MIN_SATURATION
             || waitNanos >= Math.max(elapsedNanos, MIN_WAIT_RATIO * usedNanos),
         toPermille(pausedFraction));
@@ -127,17 +135,13 @@ final class CpuPressureSampler {
       runNanos += times.runNanos();
       waitNanos += times.waitNanos();
     }
-    long[] ticks =
-        Objects.requireNonNull(statistics.readCoreTicks().get(SchedulerStatistics.MACHINE));
-    // The last mode is the time that the hypervisor took.
     return new Sample(
         nowNanos,
         runNanos,
         waitNanos,
         processNanos.getAsLong(),
         pausedNanos,
-        Arrays.stream(ticks).sum(),
-        ticks[ticks.length - 1]);
+        statistics.readCoreTicks());
   }
 
   private List<String> listRequestThreads() throws IOException {

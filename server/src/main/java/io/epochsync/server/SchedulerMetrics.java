@@ -96,12 +96,9 @@ final class SchedulerMetrics implements MeterBinder {
   private void addCoreTicks() {
     try {
       Map<String, long[]> current = statistics.readCoreTicks();
-      for (String core : statistics.readAllowedCores()) {
-        long[] ticks = current.get(core);
-        long[] previous = ticksByCore.get(core);
-        for (int mode = 0; ticks != null && previous != null && mode < ticks.length; mode++) {
-          coreTicks[mode] += Math.max(0, ticks[mode] - previous[mode]);
-        }
+      long[] ticks = statistics.sumAllowedTicks(ticksByCore, current);
+      for (int mode = 0; mode < ticks.length; mode++) {
+        coreTicks[mode] += ticks[mode];
       }
       ticksByCore = current;
     } catch (IOException error) {

@@ -15,8 +15,7 @@ import java.util.stream.IntStream;
 record SchedulerStatistics(Path procDirectory) {
   static final SchedulerStatistics CURRENT = new SchedulerStatistics(Path.of("/proc"));
 
-  /** The key of the sum over all cores. */
-  static final String MACHINE = "cpu";
+  private static final String CORE_PREFIX = "cpu";
 
   /** The first columns of /proc/stat, which together cover all of a core's time. */
   enum CoreMode {
@@ -49,12 +48,12 @@ record SchedulerStatistics(Path procDirectory) {
     return new ThreadTimes(Long.parseLong(columns[0]), Long.parseLong(columns[1]));
   }
 
-  /** Returns the ticks of each {@link CoreMode}, for {@link #MACHINE} and for each core's name. */
+  /** Returns the ticks of each {@link CoreMode}, by the core's name. */
   Map<String, long[]> readCoreTicks() throws IOException {
     Map<String, long[]> ticksByCore = new HashMap<>();
     readFile("stat")
         .lines()
-        .takeWhile(line -> line.startsWith(MACHINE))
+        .takeWhile(line -> line.startsWith(CORE_PREFIX))
         .map(line -> line.split(" +"))
         .forEach(
             columns ->
@@ -68,6 +67,22 @@ record SchedulerStatistics(Path procDirectory) {
     return ticksByCore;
   }
 
+  /**
+   * Returns the ticks of each {@link CoreMode} between two results of {@link #readCoreTicks}, on
+   * the cores that the process may use now.
+   */
+  long[] sumAllowedTicks(Map<String, long[]> first, Map<String, long[]> last) throws IOException {
+    long[] sums = new long[CoreMode.values().length];
+    for (String core : readAllowedCores()) {
+      long[] start = first.get(core);
+      long[] end = last.get(core);
+      for (int mode = 0; start != null && end != null && mode < end.length; mode++) {
+        sums[mode] += Math.max(0, end[mode] - start[mode]);
+      }
+    }
+    return sums;
+  }
+
   /** Returns the names of the cores in the process's affinity mask. */
   List<String> readAllowedCores() throws IOException {
     return readFile("self/status")
@@ -76,7 +91,7 @@ record SchedulerStatistics(Path procDirectory) {
         .flatMap(line -> Arrays.stream(line.substring(line.indexOf(':') + 1).strip().split(",")))
         .map(range -> Arrays.stream(range.split("-")).mapToInt(Integer::parseInt).toArray())
         .flatMapToInt(bounds -> IntStream.rangeClosed(bounds[0], bounds[bounds.length - 1]))
-        .mapToObj(core -> MACHINE + core)
+        .mapToObj(core -> CORE_PREFIX + core)
         .toList();
   }
 

@@ -29,16 +29,28 @@ final class CpuPressureSamplerTest {
   }
 
   @Test
-  void availableCoresAreThoseThatASaturatedProcessGets(@TempDir Path proc) throws IOException {
+  void availableCoresAreTheUsedAndTheIdleOnes(@TempDir Path proc) throws IOException {
     CpuUsage confined = sampleUsage(proc, 1, CpuPressureSampler.TICK_MILLIS);
-    assertThat(confined).isEqualTo(new CpuUsage(1_000, 600, true, 0));
+    assertThat(confined).isEqualTo(new CpuUsage(1_000, 1_000, true, 0));
     assertThat(sampleUsage(proc, 4, CpuPressureSampler.TICK_MILLIS))
-        .isEqualTo(new CpuUsage(250, 2_400, false, 0));
+        .isEqualTo(new CpuUsage(250, 2_600, false, 0));
+  }
+
+  @Test
+  void idleCoresCountAsFarAsTheHypervisorWouldLeaveThem(@TempDir Path proc) throws IOException {
+    CpuPressureSampler sampler = new CpuPressureSampler(proc, () -> 4, () -> 0);
+    writeStatistics(proc, 1, 0);
+    sampler.recordTick(0);
+    writeStatistics(proc, 2, 200_000);
+    sampler.recordTick(SECOND_NANOS);
+
+    // A third of the time is idle, and half of the rest is stolen.
+    assertThat(sampler.getUsage().availableMillicores()).isEqualTo(667);
   }
 
   @Test
   void lateTicksArePauses(@TempDir Path proc) throws IOException {
-    assertThat(sampleUsage(proc, 4, 125)).isEqualTo(new CpuUsage(250, 600, true, 800));
+    assertThat(sampleUsage(proc, 4, 125)).isEqualTo(new CpuUsage(250, 2_600, true, 800));
   }
 
   /** Returns the usage after 0.5 s of a process that has only the request threads. */
@@ -62,16 +74,22 @@ final class CpuPressureSamplerTest {
     assertThat(sampler.getUsage().pressurePermille()).isZero();
   }
 
-  /** In each second, every thread runs for 0.3 s and waits for 0.2 s. */
+  /**
+   * In each second, every thread runs for 0.3 s and waits for 0.2 s, and two of the four allowed
+   * cores are idle.
+   */
   private static void writeStatistics(Path proc, double seconds, long stolenTicks)
       throws IOException {
+    long ticks = Math.round(100_000 * seconds);
+    String busyColumns = ticks + " 0 0 0 0 0 0 " + stolenTicks / 2 + " 0 0\n";
+    String idleColumns = "0 0 0 " + ticks + " 0 0 0 0 0 0\n";
     Files.writeString(
         proc.resolve("stat"),
-        "cpu  "
-            + Math.round(400_000 * seconds)
-            + " 0 0 0 0 0 0 "
-            + stolenTicks
-            + " 0 0\ncpu0 1 2 3\n");
+        "cpu  1 2 3\ncpu0 %scpu1 %scpu2 %scpu3 %scpu4 %s"
+            .formatted(busyColumns, busyColumns, idleColumns, idleColumns, idleColumns));
+    Files.writeString(
+        Files.createDirectories(proc.resolve("self")).resolve("status"),
+        "Cpus_allowed_list:\t0-3\n");
     String[] names = {"state-1-1", "http-2-1", "worker-3-1", "C2 CompilerThre"};
     for (int thread = 0; thread < names.length; thread++) {
       Path directory = Files.createDirectories(proc.resolve("self/task/" + thread));

@@ -14,6 +14,7 @@ import io.epochsync.cluster.control.state.HistoryLoss;
 import io.epochsync.cluster.control.state.HistoryRecord;
 import io.epochsync.cluster.control.state.InconsistencyRecord;
 import io.epochsync.cluster.control.state.NodeRecord;
+import io.epochsync.cluster.control.state.NodeSpeed;
 import io.epochsync.cluster.control.state.Placement;
 import io.epochsync.cluster.control.state.ShardStateCache;
 import io.epochsync.cluster.runtime.RequestBatcher;
@@ -57,6 +58,7 @@ final class CachedClusterView implements ClusterView {
   private List<Integer> nodes = List.of();
   private List<Integer> slowNodes = List.of();
   private List<Integer> degradedPeers = List.of();
+  private NodeSpeed speed = NodeSpeed.FULL;
   private long nodesTopologyVersion = -1;
 
   CachedClusterView(
@@ -115,6 +117,15 @@ final class CachedClusterView implements ClusterView {
   @Override
   public boolean isSlow(int node) {
     return slowNodes.contains(node);
+  }
+
+  void setSpeed(NodeSpeed speed) {
+    this.speed = speed;
+  }
+
+  @Override
+  public boolean hasReducedSpeed() {
+    return speed.isReduced();
   }
 
   @Override

@@ -5,10 +5,10 @@ import io.epochsync.cluster.control.rpc.ControllerClient;
 import io.epochsync.cluster.control.rpc.HeartbeatResponse;
 import io.epochsync.cluster.control.rpc.HintRequest;
 import io.epochsync.cluster.control.rpc.HintUpdate;
-import io.epochsync.cluster.control.state.LeaderPenalty;
 import io.epochsync.cluster.control.state.NodeDescriptor;
 import io.epochsync.cluster.control.state.NodeFaults;
 import io.epochsync.cluster.control.state.NodeReport;
+import io.epochsync.cluster.control.state.NodeSpeed;
 import io.epochsync.cluster.control.state.StateCache;
 import io.epochsync.cluster.runtime.ClusterNodeConfig;
 import io.epochsync.cluster.runtime.NodeRuntime;
@@ -44,7 +44,7 @@ final class HeartbeatSender {
   private final EventLoop loop;
   private final Components node;
   private HintUpdate.Position hintPosition = HintUpdate.Position.START;
-  private LeaderPenalty penalty = LeaderPenalty.NONE;
+  private NodeSpeed speed = NodeSpeed.FULL;
   private int failureCount;
   private long contactExpiryMillis = Long.MIN_VALUE;
   private boolean isStopping;
@@ -99,7 +99,7 @@ final class HeartbeatSender {
                         node.pressureMeter()
                             .measurePressure(
                                 load, node.links().listRoundTrips(), loop.getMonotonicMillis()),
-                        penalty,
+                        speed,
                         new NodeFaults(
                             load.hasDiskShortage(),
                             load.isDiskFull(),
@@ -131,7 +131,7 @@ final class HeartbeatSender {
     }
     failureCount = 0;
     recordContact();
-    penalty = response.penalty();
+    speed = response.speed();
     hintPosition = response.hints().position();
     if (response.hints().hasRemoval()) {
       var _ = node.markers().renewLocalMarker();

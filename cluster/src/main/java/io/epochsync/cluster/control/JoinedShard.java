@@ -133,6 +133,7 @@ final class JoinedShard {
    */
   void applyHeartbeatResponse(NodeReport report, HeartbeatResponse response) {
     view.applyHints(response.hints());
+    view.setSpeed(response.speed());
     dataPlane.updateCapacities(response.hints().capacities());
     replicas.acknowledgeReports(report.replicas());
     response.transfers().forEach(replicas::transferLeadership);

@@ -5,7 +5,7 @@ package io.epochsync.cluster.runtime;
  *
  * @param pressurePermille the time in which the threads that serve requests ran or waited for a
  *     core, as a share of the node's cores
- * @param availableMillicores the cores that the process gets when it needs all of them
+ * @param availableMillicores the cores that the process has used, and those that it has left idle
  * @param isSaturated whether it needs all of them
  * @param pausedPermille the share of the time in which the process was stopped
  */

@@ -33,13 +33,15 @@ public interface ClusterView {
   /** Returns whether the controller has judged {@code node} much slower than its peers. */
   boolean isSlow(int node);
 
-  /** Returns the leader of {@code partition} if this node is slow and the leader is not. */
-  default OptionalInt findFasterLeader(int partition) {
-    if (!isSlow(getLocalNode())) {
-      return OptionalInt.empty();
-    }
+  /** Returns whether this node leads fewer partitions than most because of its speed. */
+  boolean hasReducedSpeed();
+
+  /** Returns the leader of {@code partition} if it is another node, and is not slow. */
+  default OptionalInt findOtherLeader(int partition) {
     int leader = getReplicaNodes(partition).getFirst();
-    return isSlow(leader) ? OptionalInt.empty() : OptionalInt.of(leader);
+    return leader == getLocalNode() || isSlow(leader)
+        ? OptionalInt.empty()
+        : OptionalInt.of(leader);
   }
 
   /** Returns the seed of hashes and cursors: the cluster's ID, or that of the restored cluster. */

@@ -41,14 +41,14 @@ final class SlowNodeTest {
   }
 
   @Test
-  void slightlySlowerNodesGiveUpTheRemainder() {
+  void slightlySlowerNodesLeadFewerPartitions() {
     cluster.runFor(10_000);
     List<TestNode> slowNodes =
         cluster.getNodes().stream().filter(node -> countLeaders(node) == 6).toList();
     assertThat(slowNodes).hasSize(2);
-    cluster.getNodes().forEach(node -> setSlowdown(node, slowNodes.contains(node) ? 1.25 : 1));
+    cluster.getNodes().forEach(node -> setSlowdown(node, slowNodes.contains(node) ? 1.4 : 1));
     cluster.runFor(200_000);
-    assertThat(slowNodes).allMatch(node -> countLeaders(node) == 5);
+    assertThat(slowNodes).extracting(SlowNodeTest::countLeaders).isSubsetOf(3, 4);
     assertThat(observeLeaders(60_000)).hasSize(1);
   }
 
@@ -70,14 +70,13 @@ final class SlowNodeTest {
 
   @ParameterizedTest
   @CsvSource({"cores, 0", "pauses, 0", "disk, 0", "network, 0", "requests, 3"})
-  void slowNodeGivesUpLeadersWithinSecondsInAStormAndNoOtherLeaderMoves(
+  void slowNodeGivesUpLeadersWithinSecondsInAStormAndTheOthersShareThem(
       String fault, int maxLeaderCount) {
     startStorm();
     TestNode slowNode = cluster.getNode(2);
-    List<Integer> leaders = listLeaders();
 
     switch (fault) {
-      case "cores" -> slowNode.setCpuUsage(new CpuUsage(4_000, 800, true, 0));
+      case "cores" -> slowNode.setCpuUsage(new CpuUsage(4_000, 600, true, 0));
       case "pauses" -> slowNode.setCpuUsage(new CpuUsage(200, 500, false, 750));
       case "disk" -> setSyncMillis(slowNode, 400);
       case "network" -> cluster.getNetwork().setMachineDelay(slowNode.getMachine(), 150);
@@ -87,10 +86,7 @@ final class SlowNodeTest {
 
     assertThat(countLeaders(slowNode)).isLessThanOrEqualTo(maxLeaderCount);
     cluster.runFor(10_000);
-    List<Integer> newLeaders = listLeaders();
-    assertThat(IntStream.range(0, PARTITION_COUNT).filter(partition -> leaders.get(partition) != 2))
-        .allMatch(partition -> leaders.get(partition).equals(newLeaders.get(partition)));
-    assertThat(cluster.getNodes()).allMatch(node -> countLeaders(node) <= 8);
+    assertThat(cluster.getNodes()).allMatch(node -> countLeaders(node) <= 7);
     assertThat(cluster.getNodes()).allMatch(node -> node.getView().isSlow(2));
     assertThat(cluster.getStatus().nodes())
         .allMatch(node -> (node.slowReason() != null) == (node.id() == 2));
@@ -135,7 +131,7 @@ final class SlowNodeTest {
 
     cluster.getNode(1).setCpuUsage(new CpuUsage(900, 300, true, 900));
     assignments.addAll(observeLeaders(1_200));
-    cluster.getNode(1).setCpuUsage(new CpuUsage(1_500, 1_500, true, 150));
+    cluster.getNode(1).setCpuUsage(new CpuUsage(1_500, 1_900, true, 150));
     cluster.getNode(1).setRequestMillis(400);
     assignments.addAll(observeLeaders(40_000));
 
@@ -264,21 +260,19 @@ final class SlowNodeTest {
   }
 
   @Test
-  void bulkLoadPostponesTransfers() {
+  void restartedNodeGetsLeadersUnderBulkLoad() {
     cluster.runFor(10_000);
     cluster.getNodes().forEach(node -> setSlowdown(node, 1));
-    TestNode restartedNode = cluster.getNode(2);
     cluster.getNodes().forEach(node -> node.setBulkLoad(true));
-    cluster.runFor(400_000);
+    TestNode restartedNode = cluster.getNode(2);
+
     cluster.stopNode(restartedNode);
     restartedNode.startProcess(false);
     cluster.waitUntilSettled();
-    assertThat(observeLeaders(120_000)).hasSize(1);
-    assertThat(countLeaders(restartedNode)).isZero();
+    cluster.runFor(15_000);
 
-    cluster.getNodes().forEach(node -> node.setBulkLoad(false));
-    cluster.runFor(55_000);
-    assertThat(cluster.getNodes()).allMatch(node -> countLeaders(node) >= 5);
+    assertThat(countLeaders(restartedNode)).isBetween(4, 6);
+    assertThat(observeLeaders(60_000)).hasSize(1);
   }
 
   @Test
@@ -293,34 +287,6 @@ final class SlowNodeTest {
     }
     cluster.runFor(20_000);
     assertThat(countLeaders(remainingNode)).isLessThanOrEqualTo(9);
-  }
-
-  @Test
-  void endlessBulkLoadPostponesTransfersForFiveMinutes() {
-    cluster.getNodes().forEach(node -> node.setBulkLoad(true));
-    cluster.runFor(2_000);
-    TestNode restartedNode = cluster.getNode(2);
-    cluster.stopNode(restartedNode);
-    restartedNode.startProcess(false);
-    cluster.runFor(320_000);
-    assertThat(countLeaders(restartedNode)).isBetween(5, 6);
-  }
-
-  @Test
-  void shortStallsOfTheDestinationDoNotRestartThePostponement() {
-    cluster.getNodes().forEach(node -> setSlowdown(node, 1));
-    cluster.getNodes().forEach(node -> node.setBulkLoad(true));
-    cluster.runFor(2_000);
-    TestNode restartedNode = cluster.getNode(2);
-    cluster.stopNode(restartedNode);
-    restartedNode.startProcess(false);
-    for (int minute = 0; minute < 6; minute++) {
-      restartedNode.setCpuPressure(() -> 1_000);
-      cluster.runFor(5_000);
-      setSlowdown(restartedNode, 1);
-      cluster.runFor(55_000);
-    }
-    assertThat(countLeaders(restartedNode)).isBetween(5, 6);
   }
 
   @Test

@@ -3,7 +3,6 @@ package io.epochsync.cluster.control.controller;
 import io.epochsync.cluster.api.ClusterStatus.NodeHealth;
 import io.epochsync.cluster.api.ClusterStatus.NodeMode;
 import io.epochsync.cluster.control.planning.CopysetPlanner;
-import io.epochsync.cluster.control.planning.EvacuationPlanner;
 import io.epochsync.cluster.control.planning.FeatureLevelPlanner;
 import io.epochsync.cluster.control.planning.LeaderPlanner;
 import io.epochsync.cluster.control.planning.LeaderTransfer;
@@ -17,9 +16,9 @@ import io.epochsync.cluster.control.state.CursorKeyRing;
 import io.epochsync.cluster.control.state.FeatureLevelRecord;
 import io.epochsync.cluster.control.state.HistoryRecord;
 import io.epochsync.cluster.control.state.InconsistencyRecord;
-import io.epochsync.cluster.control.state.LeaderPenalty;
 import io.epochsync.cluster.control.state.NodeRecord;
 import io.epochsync.cluster.control.state.NodeReport;
+import io.epochsync.cluster.control.state.NodeSpeed;
 import io.epochsync.cluster.control.state.Observation;
 import io.epochsync.cluster.control.state.OriginRecord;
 import io.epochsync.cluster.control.state.Placement;
@@ -38,8 +37,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Runs the planners in order of priority, once per heartbeat interval, for one leader of the
- * controller: node records, replica moves, the leaders of slow nodes, the leader counts of nodes,
- * copysets, those of shards, and load only when nothing else is due. Runs on the event loop.
+ * controller: node records, replica moves, the leaders of nodes, copysets, the leader counts of
+ * shards, and load only when nothing else is due. Runs on the event loop.
  */
 final class Balancer {
   private static final Logger LOGGER = LoggerFactory.getLogger(Balancer.class);
@@ -50,6 +49,9 @@ final class Balancer {
   /** Under load, the finer planners wait this long for the leader counts to stop changing. */
   private static final int STABLE_COUNT_ROUNDS = 120;
 
+  /** In a bulk period they wait longer than any storm, but an endless import does not stop them. */
+  private static final int BULK_STABLE_COUNT_ROUNDS = 600;
+
   private record Rebalancing(
       String balancedQuantity, List<LeaderTransfer> transfers, List<StateRecord> swaps) {}
 
@@ -57,8 +59,7 @@ final class Balancer {
   private final ControlConfig config;
   private final FailureDetector detector;
   private final HintTable hints;
-  private final SlowNodeJudge judge = new SlowNodeJudge();
-  private final LeaderShares shares;
+  private final NodeSpeeds speeds = new NodeSpeeds();
   private final BulkPeriod bulkPeriod = new BulkPeriod();
   private final Map<Integer, List<LeaderTransfer>> transfersBySource = new HashMap<>();
   private Observation observation = new Observation(List.of());
@@ -81,11 +82,10 @@ final class Balancer {
     this.state = state;
     this.config = config;
     this.detector = detector;
-    shares = new LeaderShares(state.getSettings().partitionCount());
   }
 
-  LeaderPenalty getPenalty(NodeReport report) {
-    return new LeaderPenalty(shares.getCountOffset(report), judge.updateVerdict(report));
+  NodeSpeed updateSpeed(NodeReport report) {
+    return speeds.updateSpeed(report);
   }
 
   /** Returns the transfers that {@code node} has not received yet. */
@@ -113,9 +113,10 @@ final class Balancer {
             .map(detector::getReport)
             .toList();
     bulkPeriod.recordReports(reports);
-    judge.judgeNodes(reports);
-    shares.updateShares(reports, judge.getVerdicts().keySet());
-    hints.setSlowNodes(List.copyOf(judge.getVerdicts().keySet()));
+    if (speeds.recordReports(reports)) {
+      nextTransferRound = round;
+    }
+    hints.setSlowNodes(speeds.listSlowNodes());
     List<StateRecord> records = NodePlanner.registerNodes(state, detector.getDescriptors());
     if (records.isEmpty()) {
       records = NodePlanner.planModes(state, observation);
@@ -181,60 +182,54 @@ final class Balancer {
 
   private List<StateRecord> planGroups() {
     ReplicaPlanner.Plan moves = planMoves();
-    List<LeaderTransfer> evacuations =
-        EvacuationPlanner.planTransfers(observation, shares, judge.getVerdicts());
-    if (!evacuations.isEmpty()) {
-      nextTransferRound = round + TRANSFER_ROUNDS;
-      transfersBySource.clear();
-      addTransfers(evacuations, "relieve slow nodes");
-    }
     if (round < nextTransferRound) {
       return moves.placements();
     }
     nextTransferRound = round + TRANSFER_ROUNDS;
     transfersBySource.clear();
-    Rebalancing plan = planRebalancing(moves.hasConverged());
-    if (!bulkPeriod.permitsRebalancing(
-        !plan.transfers().isEmpty() || !plan.swaps().isEmpty(), round)) {
+    List<LeaderTransfer> transfers =
+        LeaderPlanner.planTransfers(state, observation, speeds, bulkPeriod.isActive());
+    if (!transfers.isEmpty()) {
+      lastCountTransferRound = round;
+      addTransfers(transfers, "leader counts");
       return moves.placements();
     }
-    addTransfers(plan.transfers(), "balance " + plan.balancedQuantity());
+    Rebalancing plan = planRebalancing(moves.hasConverged());
+    addTransfers(plan.transfers(), plan.balancedQuantity());
     return plan.swaps().isEmpty() ? moves.placements() : plan.swaps();
   }
 
-  private void addTransfers(List<LeaderTransfer> transfers, String purpose) {
+  private void addTransfers(List<LeaderTransfer> transfers, String balancedQuantity) {
     for (LeaderTransfer transfer : transfers) {
       transfersBySource
           .computeIfAbsent(transfer.sourceNode(), _ -> new ArrayList<>())
           .add(transfer);
     }
     if (!transfers.isEmpty()) {
-      LOGGER.info("Transferring {} leaders to {}", transfers.size(), purpose);
+      LOGGER.info("Transferring {} leaders to balance {}", transfers.size(), balancedQuantity);
     }
   }
 
   private Rebalancing planRebalancing(boolean haveReplicasConverged) {
-    List<LeaderTransfer> transfers = LeaderPlanner.planTransfers(state, observation, shares);
-    if (!transfers.isEmpty()) {
-      lastCountTransferRound = round;
-    }
+    long stableRounds = round - lastCountTransferRound;
     boolean areCountsStable =
-        transfers.isEmpty()
-            && (shares.isClusterIdle() || round - lastCountTransferRound >= STABLE_COUNT_ROUNDS);
+        bulkPeriod.isActive()
+            ? stableRounds >= BULK_STABLE_COUNT_ROUNDS
+            : speeds.isClusterIdle() || stableRounds >= STABLE_COUNT_ROUNDS;
     if (!areCountsStable
         || !haveReplicasConverged
         || !state.getPlacements().stream().allMatch(observation::isHealthy)) {
-      return new Rebalancing("leader counts", transfers, List.of());
+      return new Rebalancing("nothing", List.of(), List.of());
     }
     List<StateRecord> copysetSwaps = planCopysetSwaps();
     if (!copysetSwaps.isEmpty()) {
       return new Rebalancing("copysets", List.of(), copysetSwaps);
     }
-    transfers = ShardLeaderPlanner.planTransfers(state, observation, shares);
+    List<LeaderTransfer> transfers = ShardLeaderPlanner.planTransfers(state, observation, speeds);
     if (!transfers.isEmpty()) {
       return new Rebalancing("the leader counts of shards", transfers, List.of());
     }
-    LoadPlanner.Plan swaps = LoadPlanner.planSwaps(state, observation, shares);
+    LoadPlanner.Plan swaps = LoadPlanner.planSwaps(state, observation, speeds);
     return new Rebalancing("load", swaps.transfers(), swaps.placements());
   }
 

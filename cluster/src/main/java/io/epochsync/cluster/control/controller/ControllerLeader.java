@@ -21,10 +21,10 @@ import io.epochsync.cluster.control.state.CursorKeyRing;
 import io.epochsync.cluster.control.state.HistoryLoss;
 import io.epochsync.cluster.control.state.HistoryRecord;
 import io.epochsync.cluster.control.state.InconsistencyRecord;
-import io.epochsync.cluster.control.state.LeaderPenalty;
 import io.epochsync.cluster.control.state.NodeDescriptor;
 import io.epochsync.cluster.control.state.NodeRecord;
 import io.epochsync.cluster.control.state.NodeReport;
+import io.epochsync.cluster.control.state.NodeSpeed;
 import io.epochsync.cluster.control.state.Observation;
 import io.epochsync.cluster.control.state.RecentCalls;
 import io.epochsync.cluster.control.state.StateRecord;
@@ -159,7 +159,7 @@ final class ControllerLeader {
     return new HeartbeatResponse(
         hints.exchangeHints(report.descriptor().id(), request),
         balancer.takeTransfers(report.descriptor().id()),
-        balancer.getPenalty(report));
+        balancer.updateSpeed(report));
   }
 
   private CompletableFuture<byte[]> createTeams(List<String> teams) {
@@ -302,9 +302,9 @@ final class ControllerLeader {
       return new NodePerformance(node, new ClusterStatus.Sample(0, 0), samples, null);
     }
     NodeReport report = detector.getReport(node);
-    LeaderPenalty.Verdict verdict = balancer.getPenalty(report).verdict();
+    NodeSpeed speed = balancer.updateSpeed(report);
     return new NodePerformance(
-        node, report.pressure().createSample(), samples, verdict == null ? null : verdict.reason());
+        node, report.pressure().createSample(), samples, speed.isSlow() ? speed.reason() : null);
   }
 
   private void scheduleRound() {

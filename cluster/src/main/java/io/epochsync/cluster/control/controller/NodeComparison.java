@@ -2,24 +2,26 @@ package io.epochsync.cluster.control.controller;
 
 import io.epochsync.cluster.control.state.NodePressure;
 import io.epochsync.cluster.control.state.NodeReport;
+import io.epochsync.cluster.control.state.NodeSpeed;
+import io.epochsync.cluster.runtime.CpuUsage;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Compares the latest report of each node with those of the other replicas of its groups, so that
- * an overload of all nodes, or their common distance, is no evidence. Immutable.
+ * Compares the latest report of each node with those of the others, so that an overload of all
+ * nodes, or their common distance, is no evidence. Delays are compared with the other replicas of
+ * the node's groups, and CPU time with all nodes. Immutable.
  */
 final class NodeComparison {
-  /** Virtual machines of one type differ by up to this factor. */
-  private static final double MAX_SLOW_CPU_RATIO = 0.5;
+  /** Below this pressure, a node has too little work to show its speed. */
+  static final long MIN_PRESSURE_PERMILLE = 200;
 
-  private static final long MIN_PAUSED_PERMILLE = 400;
+  /** Pressure must last for a minute, because a storm's last nodes can be those with most work. */
+  private static final double PRESSURE_WEIGHT = 1.0 / 30;
 
   private static final Delay SYNC = new Delay("a sync of its log", 25, 250, 4);
   private static final Delay ROUND_TRIP = new Delay("a round trip to it", 40, 250, 4);
@@ -29,34 +31,49 @@ final class NodeComparison {
   private static final double MAX_LOAD_RATIO = 1.25;
 
   /**
-   * One report's sign that a node is slow.
+   * What one report says about a node's speed.
    *
+   * @param speed relative to the other nodes
    * @param weight from 0 to 1. A mild delay has little, so it must last longer.
-   * @param keptFraction the part of its leaders that the node can serve
    */
-  record Evidence(String reason, double weight, double keptFraction) {}
+  record Sample(double speed, double weight, String reason) {
+    static final Sample NORMAL = new Sample(1, 1, "");
+  }
 
   /**
    * A delay is evidence from {@code minMillis} and {@code minRatio} times that of the peers on, and
    * has its full weight at {@code severeMillis}.
    */
   private record Delay(String subject, long minMillis, long severeMillis, int minRatio) {
-    @Nullable Evidence compare(long millis, long peerMillis, double keptFraction) {
-      return millis < Math.max(minMillis, minRatio * peerMillis)
-          ? null
-          : new Evidence(
-              subject + " takes " + millis + " ms, and " + peerMillis + " ms for its peers",
+    Sample compare(long millis, long peerMillis, double delayedSpeed) {
+      return isExceeded(millis, peerMillis)
+          ? new Sample(
+              delayedSpeed,
               Math.min(1, (double) millis / severeMillis),
-              keptFraction);
+              subject + " takes " + millis + " ms, and " + peerMillis + " ms for its peers")
+          : Sample.NORMAL;
+    }
+
+    boolean isExceeded(long millis, long peerMillis) {
+      return millis >= Math.max(minMillis, minRatio * peerMillis);
     }
   }
 
+  private final long medianMillicores;
+  private final long medianPausedPermille;
+  private final long medianPressurePermille;
   private final Map<Integer, NodeReport> reportsByNode = new HashMap<>();
 
   /** The shortest round trip that any peer has to each node, so a slow observer has no effect. */
   private final Map<Integer, Long> roundTripsByNode = new HashMap<>();
 
   NodeComparison(List<NodeReport> reports) {
+    medianMillicores =
+        computeUpperMedian(reports, report -> report.pressure().cpu().availableMillicores());
+    medianPausedPermille =
+        -computeUpperMedian(reports, report -> -report.pressure().cpu().pausedPermille());
+    medianPressurePermille =
+        computeUpperMedian(reports, report -> report.pressure().cpu().pressurePermille());
     for (NodeReport report : reports) {
       reportsByNode.put(report.descriptor().id(), report);
       for (NodePressure.RoundTrip roundTrip : report.pressure().roundTrips()) {
@@ -65,69 +82,81 @@ final class NodeComparison {
     }
   }
 
-  /** Returns the strongest evidence against the node of {@code report}, or null. */
-  @Nullable Evidence findEvidence(NodeReport report) {
+  long getMedianPressurePermille() {
+    return medianPressurePermille;
+  }
+
+  /** {@code speed} is the node's current estimate by {@code signal}. */
+  Sample compareNode(NodeReport report, NodeSpeed.Signal signal, double speed) {
+    CpuUsage cpu = report.pressure().cpu();
     List<NodeReport> peers =
         report.pressure().roundTrips().stream()
             .flatMap(roundTrip -> Stream.ofNullable(reportsByNode.get(roundTrip.node())))
             .toList();
     if (peers.isEmpty()) {
-      return null;
+      return Sample.NORMAL;
     }
-    return Stream.of(
-            compareCores(report, peers),
-            comparePauses(report, peers),
-            SYNC.compare(
-                getSyncMillis(report), computeUpperMedian(peers, NodeComparison::getSyncMillis), 0),
-            compareRoundTrips(report, peers),
-            compareRequests(report, peers))
-        .filter(Objects::nonNull)
-        .reduce((first, second) -> second.weight > first.weight ? second : first)
-        .orElse(null);
+    return switch (signal) {
+      case CORES -> compareCores(cpu, speed);
+      case PAUSES -> comparePauses(cpu);
+      case SYNC ->
+          SYNC.compare(
+              getSyncMillis(report), computeUpperMedian(peers, NodeComparison::getSyncMillis), 0);
+      case ROUND_TRIP -> compareRoundTrips(report, peers);
+      case REQUESTS -> compareRequests(report, peers, speed);
+      case PRESSURE -> comparePressure(cpu, speed);
+    };
   }
 
-  private static @Nullable Evidence compareCores(NodeReport report, List<NodeReport> peers) {
-    long millicores = report.pressure().cpu().availableMillicores();
-    long peerMillicores =
-        -computeUpperMedian(peers, peer -> -peer.pressure().cpu().availableMillicores());
-    if (!report.pressure().cpu().isSaturated()
-        || millicores >= MAX_SLOW_CPU_RATIO * peerMillicores) {
-      return null;
+  /** A node that does not need all its cores gets no lower speed. */
+  private Sample compareCores(CpuUsage cpu, double speed) {
+    double ratio = (cpu.availableMillicores() + 1.0) / (medianMillicores + 1);
+    if (ratio >= 1 || cpu.equals(CpuUsage.UNKNOWN)) {
+      return Sample.NORMAL;
     }
-    return createCpuEvidence(
+    return new Sample(
+        cpu.isSaturated() ? ratio : Math.max(ratio, speed),
+        1,
         String.format(
             Locale.ROOT,
             "it gets %.1f cores, and its peers %.1f",
-            millicores / 1e3,
-            peerMillicores / 1e3),
-        (double) millicores / peerMillicores);
+            cpu.availableMillicores() / 1e3,
+            medianMillicores / 1e3));
   }
 
-  private static @Nullable Evidence comparePauses(NodeReport report, List<NodeReport> peers) {
-    long permille = report.pressure().cpu().pausedPermille();
-    long peerPermille = computeUpperMedian(peers, peer -> peer.pressure().cpu().pausedPermille());
-    return permille < peerPermille + MIN_PAUSED_PERMILLE
-        ? null
-        : createCpuEvidence(
+  private Sample comparePauses(CpuUsage cpu) {
+    return cpu.pausedPermille() <= medianPausedPermille
+        ? Sample.NORMAL
+        : new Sample(
+            Math.max(0, 1_000.0 - cpu.pausedPermille()) / Math.max(1, 1_000 - medianPausedPermille),
+            1,
             "it is paused for "
-                + permille / 10
+                + cpu.pausedPermille() / 10
                 + "% of the time, and its peers for "
-                + peerPermille / 10
-                + "%",
-            (1_000.0 - permille) / (1_000 - peerPermille));
+                + medianPausedPermille / 10
+                + "%");
   }
 
-  /** The node's followers keep their work, so its leaders must fall faster than its speed. */
-  private static Evidence createCpuEvidence(String reason, double speed) {
-    return new Evidence(reason, 1, speed * speed);
+  /**
+   * This covers slower processors and busier partitions. The pressure is that with the node's
+   * current leaders, so the sample corrects {@code speed}.
+   */
+  private Sample comparePressure(CpuUsage cpu, double speed) {
+    double ratio = (cpu.pressurePermille() + 1.0) / (medianPressurePermille + 1);
+    return cpu.pressurePermille() < MIN_PRESSURE_PERMILLE
+        ? Sample.NORMAL
+        : new Sample(
+            Math.clamp(speed / ratio, NodeSpeeds.MIN_SPEED, 1),
+            PRESSURE_WEIGHT,
+            "it has " + Math.round(100 * ratio) + "% of its peers' CPU pressure");
   }
 
   /** The nodes of a distant zone are compared with each other. */
-  private @Nullable Evidence compareRoundTrips(NodeReport report, List<NodeReport> peers) {
+  private Sample compareRoundTrips(NodeReport report, List<NodeReport> peers) {
     long millis = getRoundTripMillis(report);
     long peerMillis = computeUpperMedian(peers, this::getRoundTripMillis);
-    if (ROUND_TRIP.compare(millis, peerMillis, 0) == null) {
-      return null;
+    if (!ROUND_TRIP.isExceeded(millis, peerMillis)) {
+      return Sample.NORMAL;
     }
     List<NodeReport> neighbors =
         reportsByNode.values().stream()
@@ -139,14 +168,14 @@ final class NodeComparison {
   }
 
   /** This covers the causes that have no measurement of their own, such as slow reads. */
-  private static @Nullable Evidence compareRequests(NodeReport report, List<NodeReport> peers) {
+  private static Sample compareRequests(NodeReport report, List<NodeReport> peers, double speed) {
     return report.pressure().load()
             > MAX_LOAD_RATIO * computeUpperMedian(peers, peer -> peer.pressure().load())
-        ? null
+        ? Sample.NORMAL
         : REQUEST.compare(
             report.pressure().requestMillis(),
             computeUpperMedian(peers, peer -> peer.pressure().requestMillis()),
-            0.5);
+            speed / 2);
   }
 
   private long getRoundTripMillis(NodeReport report) {
@@ -158,7 +187,8 @@ final class NodeComparison {
   }
 
   /** Returns 0 if {@code reports} is empty. */
-  static long computeUpperMedian(List<NodeReport> reports, ToLongFunction<NodeReport> metric) {
+  private static long computeUpperMedian(
+      List<NodeReport> reports, ToLongFunction<NodeReport> metric) {
     return reports.stream()
         .mapToLong(metric)
         .sorted()

@@ -4,27 +4,39 @@ import io.epochsync.cluster.control.state.ClusterState;
 import io.epochsync.cluster.control.state.NodeRecord;
 import io.epochsync.cluster.control.state.Observation;
 import io.epochsync.cluster.control.state.Placement;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
- * Plans one round of transfers that even out the number of partitions that each node leads.
+ * Plans one round of transfers that give each node leaders in proportion to its speed.
  *
- * <p>Leadership moves only between a group's voters, so a node with too many may share no group
- * with one that has too few. A breadth-first search finds a chain of transfers between the two.
+ * <p>A node's <i>cost</i> is its work divided by its speed. The planner lowers the highest cost, so
+ * that the nodes finish a storm together. Leadership moves only between a group's voters, so a node
+ * with too many leaders may share no group with one that has too few. A breadth-first search finds
+ * a chain of transfers between the two.
  */
 public final class LeaderPlanner {
   /** A transfer pauses the writes of its partition, so a node gives up few leaders per round. */
   private static final int MAX_TRANSFERS_PER_NODE = 8;
+
+  /** A node's work as a follower, relative to that of the mean number of leaders. */
+  private static final double FOLLOWER_WORK_RATIO = 1.0 / 3;
+
+  /** The factor by which each transfer of a chain must lower the cost, if transfers are costly. */
+  private static final double MIN_COSTLY_GAIN = 1.05;
+
+  /** Exceeds 1, so that rounding moves no leader and the shorter of two chains wins. */
+  private static final double MIN_GAIN = 1.000_001;
 
   private final Map<Integer, Integer> leaderCounts = new TreeMap<>();
   private final Map<Integer, List<LeaderTransfer>> optionsBySource = new HashMap<>();
@@ -32,23 +44,29 @@ public final class LeaderPlanner {
   private final Set<Integer> transferredGroups = new HashSet<>();
   private final List<LeaderTransfer> transfers = new ArrayList<>();
   private final Map<Integer, Integer> intakeCounts = new HashMap<>();
+  private final Map<Integer, Double> speeds = new HashMap<>();
   private final LeaderCapacity capacity;
-  private final int tolerance;
+  private final double followerWork;
+  private final double minGain;
 
-  private LeaderPlanner(ClusterState state, Observation observation, LeaderCapacity capacity) {
+  private LeaderPlanner(
+      ClusterState state, Observation observation, LeaderCapacity capacity, boolean hasBulkLoad) {
     this.capacity = capacity;
     List<Integer> activeNodes =
         state.getNodes().stream().filter(NodeRecord::isActive).map(NodeRecord::getId).toList();
-    activeNodes.stream()
-        .filter(observation::isUp)
-        .forEach(node -> leaderCounts.put(node, capacity.getCountOffset(node)));
+    for (int node : activeNodes) {
+      if (observation.isUp(node)) {
+        leaderCounts.put(node, 0);
+        speeds.put(node, capacity.getSpeed(node));
+      }
+    }
     for (Placement placement : state.getPartitionPlacements()) {
       int group = placement.group();
       int leader = observation.getLeaderNode(group);
       if (leaderCounts.computeIfPresent(leader, (_, count) -> count + 1) != null
-          && !placement.isMoving()) {
+          && (!placement.isMoving() || isSlow(leader))) {
         observation.getSuccessorNodes(group).stream()
-            .filter(leaderCounts::containsKey)
+            .filter(node -> !isSlow(node))
             .forEach(
                 node ->
                     optionsBySource
@@ -65,65 +83,86 @@ public final class LeaderPlanner {
                     Comparator.comparingLong(
                         option ->
                             observation.getLoad(option.group(), option.sourceNode()).recent())));
-    // While a node is missing, the others have less slack, and exact counts would not last.
-    boolean isDegraded = leaderCounts.size() < activeNodes.size();
-    tolerance =
-        isDegraded ? Math.max(1, state.getSettings().partitionCount() / activeNodes.size() / 4) : 1;
+    followerWork =
+        FOLLOWER_WORK_RATIO * state.getSettings().partitionCount() / Math.max(1, speeds.size());
+    // While a node is missing, exact counts would not last.
+    minGain = hasBulkLoad || speeds.size() < activeNodes.size() ? MIN_COSTLY_GAIN : MIN_GAIN;
   }
 
+  /** With {@code hasBulkLoad}, a new leader must build its blocks again when that costs most. */
   public static List<LeaderTransfer> planTransfers(
-      ClusterState state, Observation observation, LeaderCapacity capacity) {
-    LeaderPlanner planner = new LeaderPlanner(state, observation, capacity);
+      ClusterState state, Observation observation, LeaderCapacity capacity, boolean hasBulkLoad) {
+    LeaderPlanner planner = new LeaderPlanner(state, observation, capacity, hasBulkLoad);
     planner.planRound();
     return planner.transfers;
   }
 
   private void planRound() {
-    if (leaderCounts.isEmpty()) {
-      return;
-    }
-    int count = Collections.max(leaderCounts.values());
-    int lowestCount = Collections.min(leaderCounts.values());
-    while (count > lowestCount + tolerance) {
-      if (!addChain(count)) {
-        count--;
+    Queue<Integer> origins =
+        new PriorityQueue<>(
+            Comparator.comparingDouble((Integer node) -> -computeCost(node, 0))
+                .thenComparing(Comparator.naturalOrder()));
+    origins.addAll(leaderCounts.keySet());
+    double lowestCost = computeLowestIntakeCost();
+    while (!origins.isEmpty()) {
+      int origin = origins.remove();
+      List<LeaderTransfer> chain = findChain(origin, lowestCost);
+      if (!chain.isEmpty()) {
+        int destination = chain.getFirst().destinationNode();
+        origins.remove(destination);
+        chain.forEach(this::addTransfer);
+        origins.addAll(List.of(origin, destination));
+        lowestCost = computeLowestIntakeCost();
       }
     }
   }
 
-  /** Adds a chain from a node that leads {@code sourceCount} partitions, if there is one. */
-  private boolean addChain(int sourceCount) {
-    Queue<Integer> frontier =
-        new ArrayDeque<>(
-            leaderCounts.keySet().stream()
-                .filter(node -> getLeaderCount(node) == sourceCount)
-                .toList());
-    Set<Integer> visited = new HashSet<>(frontier);
+  private double computeLowestIntakeCost() {
+    return leaderCounts.keySet().stream().mapToDouble(node -> computeCost(node, 1)).min().orElse(0);
+  }
+
+  /**
+   * Returns the chain from {@code origin} with the highest gain, from its last transfer to its
+   * first, or an empty list. No node can take a leader for less than {@code lowestCost}.
+   */
+  private List<LeaderTransfer> findChain(int origin, double lowestCost) {
     Map<Integer, LeaderTransfer> arrivals = new HashMap<>();
-    while (!frontier.isEmpty()) {
-      int source = frontier.remove();
-      if (transferCounts.getOrDefault(source, 0) >= MAX_TRANSFERS_PER_NODE) {
-        continue;
-      }
-      for (LeaderTransfer option : optionsBySource.getOrDefault(source, List.of())) {
-        int destination = option.destinationNode();
-        if (transferredGroups.contains(option.group())
-            || getLeaderCount(destination) > sourceCount
-            || intakeCounts.getOrDefault(destination, 0) >= capacity.getIntakeLimit(destination)
-            || !visited.add(destination)) {
-          continue;
-        }
-        arrivals.put(destination, option);
-        if (getLeaderCount(destination) < sourceCount - tolerance) {
-          for (LeaderTransfer step = option; step != null; step = arrivals.get(step.sourceNode())) {
-            addTransfer(step);
+    LeaderTransfer bestArrival = null;
+    double bestCost = computeCost(origin, 0);
+    List<Integer> frontier = List.of(origin);
+    for (double factor = minGain;
+        !frontier.isEmpty() && factor * lowestCost < bestCost;
+        factor *= minGain) {
+      List<Integer> reachedNodes = new ArrayList<>();
+      for (int source : frontier) {
+        for (LeaderTransfer option : optionsBySource.getOrDefault(source, List.of())) {
+          int destination = option.destinationNode();
+          if (destination == origin
+              || !isPermitted(option)
+              || arrivals.putIfAbsent(destination, option) != null) {
+            continue;
           }
-          return true;
+          reachedNodes.add(destination);
+          if (factor * computeCost(destination, 1) < bestCost) {
+            bestCost = factor * computeCost(destination, 1);
+            bestArrival = option;
+          }
         }
-        frontier.add(destination);
       }
+      frontier = reachedNodes;
     }
-    return false;
+    return Stream.iterate(bestArrival, Objects::nonNull, step -> arrivals.get(step.sourceNode()))
+        .toList();
+  }
+
+  /** A slow node gives up all its leaders at once. */
+  private boolean isPermitted(LeaderTransfer option) {
+    int destination = option.destinationNode();
+    return !transferredGroups.contains(option.group())
+        && (isSlow(option.sourceNode())
+            || (transferCounts.getOrDefault(option.sourceNode(), 0) < MAX_TRANSFERS_PER_NODE
+                && intakeCounts.getOrDefault(destination, 0)
+                    < capacity.getIntakeLimit(destination)));
   }
 
   private void addTransfer(LeaderTransfer transfer) {
@@ -135,7 +174,14 @@ public final class LeaderPlanner {
     leaderCounts.merge(transfer.destinationNode(), 1, Integer::sum);
   }
 
-  private int getLeaderCount(int node) {
-    return leaderCounts.getOrDefault(node, 0);
+  /** Returns the cost of {@code node} with {@code extraCount} more leaders; infinite if slow. */
+  private double computeCost(int node, int extraCount) {
+    return (leaderCounts.getOrDefault(node, 0) + extraCount + followerWork)
+        / speeds.getOrDefault(node, 0.0);
+  }
+
+  /** A node that is not active and up counts as slow. */
+  private boolean isSlow(int node) {
+    return speeds.getOrDefault(node, 0.0) == 0;
   }
 }

@@ -66,7 +66,7 @@ public final class LoadPlanner {
     return planner.plan;
   }
 
-  /** A slow node has little load because of its offset, and must not take more. */
+  /** A slower node has little load because of its speed, and must not take more. */
   private void planRound(LeaderCapacity capacity) {
     List<NodeLoad> nodes = new ArrayList<>();
     for (NodeRecord node : state.getNodes()) {

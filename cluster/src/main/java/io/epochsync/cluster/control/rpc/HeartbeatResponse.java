@@ -1,7 +1,7 @@
 package io.epochsync.cluster.control.rpc;
 
 import io.epochsync.cluster.control.planning.LeaderTransfer;
-import io.epochsync.cluster.control.state.LeaderPenalty;
+import io.epochsync.cluster.control.state.NodeSpeed;
 import io.epochsync.protocol.ByteReader;
 import io.epochsync.protocol.ByteWriter;
 import java.util.List;
@@ -11,8 +11,7 @@ import java.util.List;
  *
  * @param transfers the leaders that the node should hand over
  */
-public record HeartbeatResponse(
-    HintUpdate hints, List<LeaderTransfer> transfers, LeaderPenalty penalty) {
+public record HeartbeatResponse(HintUpdate hints, List<LeaderTransfer> transfers, NodeSpeed speed) {
   public static HeartbeatResponse read(ByteReader reader) {
     return new HeartbeatResponse(
         HintUpdate.CODEC.read(reader),
@@ -20,7 +19,7 @@ public record HeartbeatResponse(
             input ->
                 new LeaderTransfer(
                     input.readVarintAsInt(), input.readVarintAsInt(), input.readVarintAsInt())),
-        LeaderPenalty.CODEC.decode(reader.readBytes()));
+        NodeSpeed.CODEC.decode(reader.readBytes()));
   }
 
   public byte[] encode() {
@@ -33,7 +32,7 @@ public record HeartbeatResponse(
                 .writeVarint(transfer.group())
                 .writeVarint(transfer.sourceNode())
                 .writeVarint(transfer.destinationNode()));
-    writer.writeBytes(LeaderPenalty.CODEC.encode(penalty));
+    writer.writeBytes(NodeSpeed.CODEC.encode(speed));
     return writer.toByteArray();
   }
 }

@@ -20,7 +20,7 @@ public record NodeReport(
     boolean hasBulkLoad,
     long durableVersion,
     NodePressure pressure,
-    LeaderPenalty penalty,
+    NodeSpeed speed,
     NodeFaults faults,
     List<ReplicaReport> replicas) {
   public static NodeReport read(ByteReader reader) {
@@ -32,7 +32,7 @@ public record NodeReport(
         reader.readBoolean(),
         reader.readVarint(),
         NodePressure.CODEC.decode(reader.readBytes()),
-        LeaderPenalty.CODEC.decode(reader.readBytes()),
+        NodeSpeed.CODEC.decode(reader.readBytes()),
         NodeFaults.CODEC.decode(reader.readBytes()),
         reader.readList(ReplicaReport::read));
   }
@@ -47,7 +47,7 @@ public record NodeReport(
         .writeBoolean(hasBulkLoad)
         .writeVarint(durableVersion);
     writer.writeBytes(NodePressure.CODEC.encode(pressure));
-    writer.writeBytes(LeaderPenalty.CODEC.encode(penalty));
+    writer.writeBytes(NodeSpeed.CODEC.encode(speed));
     writer.writeBytes(NodeFaults.CODEC.encode(faults));
     writer.writeList(replicas, ReplicaReport::write);
   }

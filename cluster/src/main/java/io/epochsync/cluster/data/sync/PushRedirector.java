@@ -17,8 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sends the pushes that reach a slow node to their leaders, so that it neither parses nor forwards
- * them. A device is sent away once in {@link #RETENTION_MILLIS}, so one that reaches only this node
- * is served when it returns. Owned by the event loop.
+ * them. Any node with a reduced speed does so with the bulk pushes that have to wait. A device is
+ * sent away once in {@link #RETENTION_MILLIS}, so one that reaches only this node is served when it
+ * returns. Owned by the event loop.
  */
 final class PushRedirector {
   private static final long RETENTION_MILLIS = 60_000;
@@ -36,6 +37,10 @@ final class PushRedirector {
 
   /** Returns the refusal for a push whose first mutation names {@code team}, or null. */
   @Nullable ApiException tryRedirect(Caller caller, @Nullable String team) {
+    return view.isSlow(view.getLocalNode()) ? tryRedirectWaiting(caller, team) : null;
+  }
+
+  private @Nullable ApiException tryRedirectWaiting(Caller caller, @Nullable String team) {
     TeamRef target = findRedirectedTeam(caller, team);
     if (target == null) {
       return null;
@@ -53,7 +58,7 @@ final class PushRedirector {
 
   /**
    * Calls {@code enqueue} unless the push is redirected. Its deadline ends early, and the result is
-   * the redirection, if the node becomes slow while the push waits.
+   * the redirection, if the push waits on a node with a reduced speed that does not lead its team.
    */
   <T> CompletableFuture<T> redirectOrEnqueue(
       Caller caller,
@@ -74,18 +79,18 @@ final class PushRedirector {
                         || findRedirectedTeam(caller, team) != null))
         .exceptionallyCompose(
             failure -> {
-              ApiException lateRedirection = tryRedirect(caller, team);
+              ApiException lateRedirection = tryRedirectWaiting(caller, team);
               return failedFuture(lateRedirection == null ? failure : lateRedirection);
             });
   }
 
   private @Nullable TeamRef findRedirectedTeam(Caller caller, @Nullable String team) {
-    if (team == null || caller.isAdministrator() || !view.isSlow(view.getLocalNode())) {
+    if (team == null || caller.isAdministrator() || !view.hasReducedSpeed()) {
       return null;
     }
     TeamRef target = view.findCachedTeam(team);
     return target == null
-            || view.findFasterLeader(target.partition()).isEmpty()
+            || view.findOtherLeader(target.partition()).isEmpty()
             || redirectionMillisByKey.containsKey(new Key(team, caller.user(), caller.device()))
         ? null
         : target;

@@ -140,7 +140,8 @@ public final class ReaderBalancer {
     if (!returningReaders.isEmpty() && returningReaders.remove(reader)) {
       return createRedirection(requireNonNull(movesByReader.get(reader)));
     }
-    OptionalInt leader = view.findFasterLeader(partition);
+    OptionalInt leader =
+        view.isSlow(view.getLocalNode()) ? view.findOtherLeader(partition) : OptionalInt.empty();
     return leader.isEmpty() || movesByReader.containsKey(reader)
         ? null
         : commitMove(reader, new Move(leader.getAsInt(), loop.getMonotonicMillis()), false);
@@ -168,7 +169,7 @@ public final class ReaderBalancer {
   private void evacuateBacklog(ReaderBacklog backlog) {
     for (ReaderBacklog.Entry entry : List.copyOf(backlog.getEntries())) {
       if (isMovable(entry)) {
-        view.findFasterLeader(entry.session.replica.partition)
+        view.findOtherLeader(entry.session.replica.partition)
             .ifPresent(
                 leader -> entry.session.startMove(new Move(leader, loop.getMonotonicMillis())));
       }
