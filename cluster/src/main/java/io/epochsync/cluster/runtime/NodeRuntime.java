@@ -30,7 +30,7 @@ public record NodeRuntime(
 
   /** The feature levels at which this release runs. It also replays the entries of lower ones. */
   public static final LevelRange RELEASE_LEVELS =
-      new LevelRange(FeatureLevel.LATEST, FeatureLevel.LATEST);
+      new LevelRange(FeatureLevel.ROLLING_UPGRADES, FeatureLevel.LATEST);
 
   public EventLoop getMainLoop() {
     return loops.getFirst();
