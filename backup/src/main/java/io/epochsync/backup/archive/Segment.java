@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  */
 public record Segment(
     BackupState state, @Nullable ClusterManifest manifest, List<ExportRecord> records) {
-  /** The format of the records follows this level, which {@code stored-format.txt} pins. */
-  private static final int FEATURE_LEVEL = FeatureLevel.ATOMIC_CALLS;
+  /** The level of the records' format. A release that lacks it refuses the segment. */
+  private static final int FEATURE_LEVEL = FeatureLevel.ROLLING_UPGRADES;
 
   /** {@code records} is a sequence of encoded {@link ExportRecord}s. */
   static ByteWriter encode(

@@ -275,7 +275,7 @@ public final class Restorer {
       throws IOException {
     return target.advanceRestore(
         new ClusterManifest.Step(
-            requireNonNull(archivedManifest).withTeams(newTeams),
-            new ClusterManifest.Progress(source, partCount, isFinished)));
+            new ClusterManifest.Progress(source, partCount, isFinished),
+            requireNonNull(archivedManifest).withTeams(newTeams)));
   }
 }

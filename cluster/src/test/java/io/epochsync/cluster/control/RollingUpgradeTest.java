@@ -2,8 +2,13 @@ package io.epochsync.cluster.control;
 
 import static io.epochsync.core.model.FeatureLevel.LATEST;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochsync.cluster.api.AdminCall;
+import io.epochsync.cluster.control.state.ClusterState;
+import io.epochsync.cluster.control.state.FeatureLevelRecord;
+import io.epochsync.cluster.control.state.StateRecord;
+import io.epochsync.protocol.ByteWriter;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -93,6 +98,16 @@ class RollingUpgradeTest {
     cluster.getNodes().forEach(partition::startNode);
 
     assertThat(partition.getWaitReason(cluster.getNode(2))).contains("it has diverged");
+  }
+
+  @Test
+  void laterLevelIsRefusedBeforeARecordOfThatLevelIsRead() {
+    ByteWriter changes = new ByteWriter().writeVarint(2);
+    new FeatureLevelRecord(LATEST + 1).write(changes.writeVarint(1));
+    changes.writeVarint(2).writeVarint(StateRecord.Type.values().length);
+
+    assertThatThrownBy(() -> new ClusterState().applyChanges(changes.toByteArray()))
+        .hasMessageContaining("has committed feature level " + (LATEST + 1));
   }
 
   private void restartWithLevels(TestNode node, int maximum) {

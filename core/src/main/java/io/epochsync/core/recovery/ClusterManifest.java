@@ -40,9 +40,10 @@ public record ClusterManifest(
   /**
    * A repeatable request that starts, advances or finishes a restore.
    *
-   * @param backup its {@code teams} are created on any partitions
+   * @param backup its {@code teams} are created on any partitions. It is last, so that a later
+   *     release can append components to it.
    */
-  public record Step(ClusterManifest backup, Progress progress) {
+  public record Step(Progress progress, ClusterManifest backup) {
     public static final RecordCodec<Step> CODEC = RecordCodec.of(Step.class);
   }
 

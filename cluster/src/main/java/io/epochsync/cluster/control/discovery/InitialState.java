@@ -89,13 +89,13 @@ final class InitialState {
   static ClusterState createState(
       ClusterNodeConfig config, List<Announcement> founders, RandomGenerator secureRandom) {
     List<StateRecord> records = new ArrayList<>();
+    records.add(new FeatureLevelRecord(selectFeatureLevel(founders)));
     records.add(
         new ClusterSettings(
             secureRandom.nextLong(1, Long.MAX_VALUE),
             config.partitionCount(),
             config.replicationFactor(),
             founders.stream().map(Announcement::diskId).toList()));
-    records.add(new FeatureLevelRecord(selectFeatureLevel(founders)));
     records.add(CursorKeyRing.createInitial(secureRandom));
     if (config.restoreDataId() != 0) {
       // A tablet that reached the empty cluster would erase its copies.

@@ -133,13 +133,7 @@ public final class ClusterState {
   /** Throws {@link IllegalStateException} unless {@code levels} contains the feature level. */
   public void requireSupportedLevel(LevelRange levels) {
     if (!isEmpty() && !levels.contains(featureLevel)) {
-      throw new IllegalStateException(
-          "the cluster has committed feature level "
-              + featureLevel
-              + ", but this release supports "
-              + levels
-              + "; start a release that supports level "
-              + featureLevel);
+      throw new IllegalStateException(FeatureLevelRecord.describeRefusal(featureLevel, levels));
     }
   }
 
