@@ -150,9 +150,11 @@ def check_refusal(cluster, node, distribution, level):
     cluster.distribution = distribution
     log_length = len(read_log(cluster, node))
     cluster.start_node(node)
-    wait_until(cluster.get_exit_codes, 60)
-    assert_equal(cluster.get_exit_codes(), {node: 1}, "exit codes after the start of the previous release")
-    del cluster.processes[node]
+    # The load would stop its retries at the exit of a process that the cluster lists.
+    process = cluster.processes.pop(node)
+    cluster.auxiliary_processes.append(process)
+    wait_until(lambda: process.poll() is not None, 60)
+    assert_equal(process.poll(), 1, "exit code of the previous release")
     log = read_log(cluster, node)[log_length:]
     assert_true(f"the cluster has committed feature level {level}" in log, f"the log names no level: {log[-1500:]}")
 
