@@ -54,6 +54,30 @@ final class LostHistoryTest {
   }
 
   @Test
+  void closureShowsInTheStatusAndCanBeOpenedBeforeTheControllerHasCommittedIt() {
+    Scenario scenario = new Scenario(4);
+    List<SimulatedNode> nodes = scenario.cluster.getNodes();
+    scenario.importPatient("p1", "north");
+    List<SimulatedNode.Backup> copies = nodes.stream().map(SimulatedNode::createBackup).toList();
+    scenario.awaitResult(scenario.pushRecord(scenario.leader, "p1", "visit"));
+    DirectReader reader = new DirectReader(scenario.cluster, Scenario.NURSE, "north");
+    scenario.pullEvents(reader, scenario.leader);
+    scenario.cluster.getCheckers().disableChecks();
+    nodes.forEach(node -> node.restoreBackup(copies.get(node.getId())));
+    startNodes(scenario, nodes);
+    ClusterService service = scenario.otherNode.getProcess().getClusterService();
+
+    scenario.startPull(reader, scenario.otherNode);
+    scenario.scheduler.runUntil(
+        "the node is closed", 15_000, () -> scenario.otherNode.getProcess().isClosed());
+
+    assertThat(scenario.awaitResult(service.getStatus()).isClosed()).isTrue();
+    assertThat(scenario.awaitResult(service.openCluster(AdminCall.of("operator")))).isTrue();
+    scenario.scheduler.runFor(10_000);
+    assertThat(nodes).noneMatch(node -> node.getProcess().isClosed());
+  }
+
+  @Test
   void keepalivePageDoesNotMoveALostCursorIntoTheDeclaredHistory() {
     Scenario scenario = new Scenario(1);
     List<SimulatedNode> nodes = scenario.cluster.getNodes();

@@ -10,6 +10,7 @@ import io.epochsync.cluster.api.ClusterStatus;
 import io.epochsync.cluster.api.ClusterStatus.NodeMode;
 import io.epochsync.cluster.api.LossAssessment;
 import io.epochsync.cluster.control.rpc.ControllerClient;
+import io.epochsync.cluster.control.state.HistoryLoss;
 import io.epochsync.cluster.control.state.NodeFaults;
 import io.epochsync.cluster.control.state.Observation;
 import io.epochsync.cluster.control.state.RecentCalls;
@@ -52,7 +53,7 @@ record NodeClusterService(
                                 status.observation(),
                                 status.performances(),
                                 host.getLostNodes())
-                            .buildStatus(cache.getLocalNode(), true, status.hasConverged()))
+                            .buildStatus(cache, true, status.hasConverged()))
                 .exceptionallyCompose(
                     _ -> shards.createReports().thenApply(this::buildLocalStatus)));
   }
@@ -182,7 +183,17 @@ record NodeClusterService(
   public CompletableFuture<Boolean> openCluster(AdminCall call) {
     // A node that missed the opening only refuses tablets until its next heartbeat.
     return ApiCalls.runOnLoop(
-        loop, () -> controller.openCluster(call).thenApply(RecentCalls.Call::isChanged));
+        loop,
+        () ->
+            declareDetectedLoss()
+                .thenCompose(_ -> controller.openCluster(call))
+                .thenApply(RecentCalls.Call::isChanged));
+  }
+
+  /** The status reports a loss before it is committed, and it must not follow the opening. */
+  private CompletableFuture<Void> declareDetectedLoss() {
+    HistoryLoss loss = cache.getLosses().findLoss(cache.getState().getHistory());
+    return loss == null ? CompletableFuture.allOf() : controller.declareLoss(loss);
   }
 
   /** A declaration must succeed also while the controller waits for another lost node. */
@@ -228,6 +239,6 @@ record NodeClusterService(
             replicas);
     return new StatusBuilder(
             cache.getState(), new Observation(List.of(localNode)), List.of(), host.getLostNodes())
-        .buildStatus(cache.getLocalNode(), false, false);
+        .buildStatus(cache, false, false);
   }
 }

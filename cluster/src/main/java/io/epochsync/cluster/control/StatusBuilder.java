@@ -10,6 +10,7 @@ import io.epochsync.cluster.control.state.NodeRecord;
 import io.epochsync.cluster.control.state.Observation;
 import io.epochsync.cluster.control.state.Placement;
 import io.epochsync.cluster.control.state.ReplicaReport;
+import io.epochsync.cluster.control.state.StateCache;
 import io.epochsync.consensus.LevelRange;
 import io.epochsync.consensus.Member;
 import io.epochsync.consensus.RaftHost;
@@ -36,21 +37,21 @@ record StatusBuilder(
     return placement.isController() ? CONTROLLER_ID : placement.group();
   }
 
-  ClusterStatus buildStatus(int reportingNode, boolean isCurrent, boolean hasConverged) {
+  ClusterStatus buildStatus(StateCache reporter, boolean isCurrent, boolean hasConverged) {
     List<ClusterStatus.Group> partitions =
         state.getPartitionPlacements().stream().map(this::buildGroup).toList();
     ClusterSettings settings = state.getSettings();
     return new ClusterStatus(
         HexFormat.of().toHexDigits(settings.clusterId()),
         isCurrent,
-        reportingNode,
+        reporter.getLocalNode(),
         hasConverged,
         settings.replicationFactor(),
         state.getTeamCount(),
         state.getCursorKeys().getSigningKeyId(),
         state.getFeatureLevel(),
         state.getHistory().formatId(),
-        state.getHistory().isClosed(),
+        reporter.getLosses().getHistory(state).isClosed(),
         Lists.union(listUrlWarnings(), listZoneWarnings()),
         buildNodes(partitions),
         buildGroup(state.getPlacement(RaftHost.CONTROLLER_GROUP)),

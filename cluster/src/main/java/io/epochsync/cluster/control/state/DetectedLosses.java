@@ -1,6 +1,6 @@
 package io.epochsync.cluster.control.state;
 
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * them. Thread-safe.
  */
 public final class DetectedLosses {
-  private final Set<Long> historyIds = ConcurrentHashMap.newKeySet();
+  private final Map<Long, HistoryLoss> lossesByHistoryId = new ConcurrentHashMap<>();
   private volatile @Nullable InconsistencyRecord inconsistency;
 
   /** Returns false if an equivalent loss is known. Only the main shard calls it. */
@@ -21,15 +21,20 @@ public final class DetectedLosses {
       inconsistency = new InconsistencyRecord(loss.evidence());
       return true;
     }
-    return historyIds.add(loss.historyId());
+    return lossesByHistoryId.putIfAbsent(loss.historyId(), loss) == null;
   }
 
   /** Returns the history of {@code state}, which is also closed if a loss applies to it. */
   public HistoryRecord getHistory(ClusterState state) {
     HistoryRecord history = state.getHistory();
-    return inconsistency != null || (!historyIds.isEmpty() && historyIds.contains(history.getId()))
+    return inconsistency != null || findLoss(history) != null
         ? new HistoryRecord(history.restores(), true)
         : history;
+  }
+
+  /** Returns the loss that ends {@code history}, if the controller has not committed it yet. */
+  public @Nullable HistoryLoss findLoss(HistoryRecord history) {
+    return lossesByHistoryId.isEmpty() ? null : lossesByHistoryId.get(history.getId());
   }
 
   public @Nullable InconsistencyRecord findInconsistency(ClusterState state) {
