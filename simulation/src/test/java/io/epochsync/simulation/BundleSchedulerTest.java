@@ -57,19 +57,35 @@ final class BundleSchedulerTest {
   }
 
   @Test
-  void underBulkLoadOnlyTheLeaderReplacesOutdatedBundles() {
-    scenario.overloadNode(scenario.otherNode, 10_000);
+  void underLongBulkLoadOnlyTheLeaderReplacesOutdatedBundles() {
+    scenario.overloadNode(scenario.otherNode, 70_000);
     scenario.scheduler.runFor(2_000);
     writeRounds(40);
-    scenario.overloadNode(scenario.leader, 10_000);
-    scenario.scheduler.runFor(5_000);
+    scenario.overloadNode(scenario.leader, 70_000);
+    scenario.scheduler.runFor(55_000);
+    assertThat(isOutdated(scenario.leader)).isTrue();
 
+    scenario.scheduler.runFor(10_000);
     assertThat(isOutdated(scenario.leader)).isFalse();
     scenario.scheduler.runFor(20_000);
     assertThat(isOutdated(scenario.otherNode)).isTrue();
 
     scenario.scheduler.runFor(60_000);
     assertThat(isOutdated(scenario.otherNode)).isFalse();
+  }
+
+  @Test
+  void idleLeaderWaitsForTheStormOfTheOtherNodes() {
+    scenario.cluster.getNodes().stream()
+        .filter(node -> !node.equals(scenario.leader))
+        .forEach(node -> scenario.overloadNode(node, 30_000));
+    scenario.scheduler.runFor(5_000);
+    writeRounds(40);
+    scenario.scheduler.runFor(20_000);
+    assertThat(isOutdated(scenario.leader)).isTrue();
+
+    scenario.scheduler.runFor(20_000);
+    assertThat(isOutdated(scenario.leader)).isFalse();
   }
 
   static int countBundles(PartitionReplica replica) {

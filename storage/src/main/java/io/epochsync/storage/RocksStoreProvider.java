@@ -31,6 +31,7 @@ public final class RocksStoreProvider implements StoreProvider {
   private final Database database;
   private final VolumeProbe volume;
   private final Map<Integer, RocksStore> stores = new HashMap<>();
+  private volatile boolean isInStorm;
 
   /** Held from a destroy to the removal of its marker, which a second destroy must not lose. */
   private final Object destroyLock = new Object();
@@ -117,7 +118,12 @@ public final class RocksStoreProvider implements StoreProvider {
 
   /** Reports the busy fraction of the machine's CPU, or a negative number if it is unknown. */
   public void setCpuLoad(double cpuLoad) {
-    database.setCpuLoad(cpuLoad);
+    database.setCpuLoad(isInStorm ? 1 : cpuLoad);
+  }
+
+  @Override
+  public void setInStorm(boolean isInStorm) {
+    this.isInStorm = isInStorm;
   }
 
   @Override

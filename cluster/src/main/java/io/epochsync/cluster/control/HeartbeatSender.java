@@ -94,7 +94,7 @@ final class HeartbeatSender {
                         node.cache().getSupportedLevels(),
                         NodeRuntime.RELEASE_VERSION,
                         isStopping,
-                        load.isBulk(),
+                        load.bulkActivity(),
                         durableVersion,
                         node.pressureMeter()
                             .measurePressure(

@@ -9,6 +9,7 @@ import io.epochsync.cluster.control.rpc.HeartbeatResponse;
 import io.epochsync.cluster.control.state.NodeReport;
 import io.epochsync.cluster.control.state.ReplicaReport;
 import io.epochsync.cluster.control.state.ShardStateCache;
+import io.epochsync.cluster.runtime.BulkActivity;
 import io.epochsync.cluster.runtime.NodeStatistics;
 import io.epochsync.cluster.spi.ClusterView;
 import io.epochsync.cluster.spi.DataPlane;
@@ -38,7 +39,7 @@ final class JoinedShard {
   record ShardLoad(
       long counter,
       List<Long> requestLatencies,
-      boolean isBulk,
+      BulkActivity bulkActivity,
       boolean hasDiskShortage,
       boolean isDiskFull,
       boolean isDiskHung) {
@@ -46,7 +47,7 @@ final class JoinedShard {
       return new ShardLoad(
           counter + other.counter,
           Stream.concat(requestLatencies.stream(), other.requestLatencies.stream()).toList(),
-          isBulk || other.isBulk,
+          bulkActivity.combineWith(other.bulkActivity),
           hasDiskShortage || other.hasDiskShortage,
           isDiskFull || other.isDiskFull,
           isDiskHung || other.isDiskHung);
@@ -119,10 +120,13 @@ final class JoinedShard {
   }
 
   ShardLoad takeLoad() {
+    if (host.getShard().getIndex() == 0) {
+      stores.setInStorm(dataPlane.isInStorm());
+    }
     return new ShardLoad(
         replicas.sumLoadCounters(),
         dataPlane.takeRequestLatencies(),
-        dataPlane.hasBulkLoad(),
+        dataPlane.getBulkActivity(),
         dataPlane.hasDiskShortage(),
         host.getLogStatus().isDiskFull(),
         host.isLogHung() || stores.isHung());
@@ -135,6 +139,9 @@ final class JoinedShard {
     view.applyHints(response.hints());
     view.setSpeed(response.speed());
     dataPlane.updateCapacities(response.hints().capacities());
+    if (response.hasClusterBacklog()) {
+      dataPlane.recordClusterBacklog();
+    }
     replicas.acknowledgeReports(report.replicas());
     response.transfers().forEach(replicas::transferLeadership);
   }

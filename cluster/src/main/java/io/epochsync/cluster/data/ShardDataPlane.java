@@ -74,6 +74,7 @@ import io.epochsync.cluster.data.sync.ReaderBalancer;
 import io.epochsync.cluster.data.sync.RestoreQueries;
 import io.epochsync.cluster.data.sync.ShardSyncService;
 import io.epochsync.cluster.data.sync.StatusJob;
+import io.epochsync.cluster.runtime.BulkActivity;
 import io.epochsync.cluster.runtime.LatencySamples;
 import io.epochsync.cluster.runtime.MemoryGrant;
 import io.epochsync.cluster.runtime.MemoryPool;
@@ -265,9 +266,7 @@ final class ShardDataPlane implements DataPlane {
             queues.bulkWrites,
             queues.changePages,
             queues.resyncPages);
-    bulkLoad =
-        new BulkLoad(
-            queues.bulkWrites, queues.changePages, queues.resyncPages, balancer::hasWaitingReaders);
+    bulkLoad = new BulkLoad(loop, queues, balancer::hasWaitingReaders);
     cacheWarmer = new CacheWarmer(loop, host, replicas, builds, bulkLoad);
     shortages = new ShortageGuard(shard, loop, host, rpc, view, config, this::streamLeaderStatuses);
     devices = new DeviceConfirmations(loop, view, router, directories);
@@ -349,13 +348,15 @@ final class ShardDataPlane implements DataPlane {
     GateRequest.registerHandler(rpc, replicas);
     LeaseGrantor.registerHandler(rpc, replicas);
     new OldDiskCheck(rpc, view).registerHandler();
+    bulkLoad.schedule();
     new CheckpointScheduler(loop, host, config, replicas, caches, backlog, bulkLoad, decisions)
         .schedule();
     new StateWarmer(loop, host, view, replicas, router, caches, bulkLoad).schedule();
     cacheWarmer.schedule();
     new BlockMerger(loop, host, replicas, bulkLoad, decisions).schedule();
     if (config.maintenance().storesBundles()) {
-      new BundleScheduler(loop, host, config, replicas, bulkLoad, decisions).schedule();
+      new BundleScheduler(loop, host, config, replicas, bulkLoad, cacheWarmer, decisions)
+          .schedule();
     }
     new MemoryMonitor(
             loop,
@@ -460,8 +461,21 @@ final class ShardDataPlane implements DataPlane {
   }
 
   @Override
-  public boolean hasBulkLoad() {
-    return bulkLoad.isUnderBulkLoad() || cacheWarmer.isInReassignmentBurst();
+  public BulkActivity getBulkActivity() {
+    if (bulkLoad.isUnderBulkLoad()) {
+      return BulkActivity.BACKLOG;
+    }
+    return cacheWarmer.isInReassignmentBurst() ? BulkActivity.REASSIGNMENTS : BulkActivity.NONE;
+  }
+
+  @Override
+  public void recordClusterBacklog() {
+    bulkLoad.recordClusterBacklog();
+  }
+
+  @Override
+  public boolean isInStorm() {
+    return bulkLoad.storms.isInStorm();
   }
 
   @Override

@@ -6,6 +6,7 @@ import io.epochsync.cluster.api.ExportService;
 import io.epochsync.cluster.api.HeldWriteService;
 import io.epochsync.cluster.api.ReportService;
 import io.epochsync.cluster.api.SyncService;
+import io.epochsync.cluster.runtime.BulkActivity;
 import io.epochsync.cluster.runtime.QueueStatistics;
 import io.epochsync.cluster.runtime.RuleViolation;
 import io.epochsync.cluster.runtime.SchedulingDecision;
@@ -82,8 +83,15 @@ public interface DataPlane {
   /** Any thread may call this method. */
   AttachmentService getAttachmentService();
 
-  /** Returns whether catch-ups or imports wait, or a reassignment wave is running. */
-  default boolean hasBulkLoad() {
+  default BulkActivity getBulkActivity() {
+    return BulkActivity.NONE;
+  }
+
+  /** Records that catch-ups or imports wait on many nodes. */
+  default void recordClusterBacklog() {}
+
+  /** Returns whether all work that no request waits for should be postponed. */
+  default boolean isInStorm() {
     return false;
   }
 

@@ -14,6 +14,7 @@ import io.epochsync.cluster.api.SyncService;
 import io.epochsync.cluster.data.DataPlanes;
 import io.epochsync.cluster.data.admission.DataPlaneConfig;
 import io.epochsync.cluster.data.replica.PartitionReplica;
+import io.epochsync.cluster.runtime.BulkActivity;
 import io.epochsync.cluster.runtime.ClusterNodeConfig;
 import io.epochsync.cluster.runtime.CpuUsage;
 import io.epochsync.cluster.runtime.FileOrigin;
@@ -137,8 +138,8 @@ final class TestNode implements DataPlane {
   }
 
   @Override
-  public boolean hasBulkLoad() {
-    return hasBulkLoad;
+  public BulkActivity getBulkActivity() {
+    return hasBulkLoad ? BulkActivity.BACKLOG : BulkActivity.NONE;
   }
 
   void useProductionDataPlane() {

@@ -32,6 +32,9 @@ public interface StoreProvider extends AutoCloseable {
     return false;
   }
 
+  /** While {@code isInStorm}, the stores postpone their compactions. It never blocks. */
+  default void setInStorm(boolean isInStorm) {}
+
   /** Releases the files. Batches written after the last {@link Store#sync} can be lost. */
   @Override
   void close();

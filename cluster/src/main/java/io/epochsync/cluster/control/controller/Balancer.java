@@ -88,6 +88,10 @@ final class Balancer {
     return speeds.updateSpeed(report);
   }
 
+  boolean hasClusterBacklog() {
+    return bulkPeriod.hasClusterBacklog();
+  }
+
   /** Returns the transfers that {@code node} has not received yet. */
   List<LeaderTransfer> takeTransfers(int node) {
     return Objects.requireNonNullElse(transfersBySource.remove(node), List.of());

@@ -159,7 +159,8 @@ final class ControllerLeader {
     return new HeartbeatResponse(
         hints.exchangeHints(report.descriptor().id(), request),
         balancer.takeTransfers(report.descriptor().id()),
-        balancer.updateSpeed(report));
+        balancer.updateSpeed(report),
+        balancer.hasClusterBacklog());
   }
 
   private CompletableFuture<byte[]> createTeams(List<String> teams) {

@@ -10,8 +10,10 @@ import java.util.List;
  * What the controller tells a node, apart from changes of the replicated state.
  *
  * @param transfers the leaders that the node should hand over
+ * @param hasClusterBacklog whether catch-ups or imports wait on many nodes
  */
-public record HeartbeatResponse(HintUpdate hints, List<LeaderTransfer> transfers, NodeSpeed speed) {
+public record HeartbeatResponse(
+    HintUpdate hints, List<LeaderTransfer> transfers, NodeSpeed speed, boolean hasClusterBacklog) {
   public static HeartbeatResponse read(ByteReader reader) {
     return new HeartbeatResponse(
         HintUpdate.CODEC.read(reader),
@@ -19,7 +21,8 @@ public record HeartbeatResponse(HintUpdate hints, List<LeaderTransfer> transfers
             input ->
                 new LeaderTransfer(
                     input.readVarintAsInt(), input.readVarintAsInt(), input.readVarintAsInt())),
-        NodeSpeed.CODEC.decode(reader.readBytes()));
+        NodeSpeed.CODEC.decode(reader.readBytes()),
+        reader.readBoolean());
   }
 
   public byte[] encode() {
@@ -32,7 +35,7 @@ public record HeartbeatResponse(HintUpdate hints, List<LeaderTransfer> transfers
                 .writeVarint(transfer.group())
                 .writeVarint(transfer.sourceNode())
                 .writeVarint(transfer.destinationNode()));
-    writer.writeBytes(NodeSpeed.CODEC.encode(speed));
+    writer.writeBytes(NodeSpeed.CODEC.encode(speed)).writeBoolean(hasClusterBacklog);
     return writer.toByteArray();
   }
 }

@@ -1,5 +1,6 @@
 package io.epochsync.cluster.control.state;
 
+import io.epochsync.cluster.runtime.BulkActivity;
 import io.epochsync.consensus.LevelRange;
 import io.epochsync.consensus.RaftHost;
 import io.epochsync.protocol.ByteReader;
@@ -9,7 +10,6 @@ import java.util.List;
 /**
  * The content of a heartbeat. The controller's leader keeps the latest one of each node in memory.
  *
- * @param hasBulkLoad see {@link io.epochsync.cluster.spi.DataPlane#hasBulkLoad}
  * @param durableVersion the version of the {@link ClusterState} on the node's disk
  */
 public record NodeReport(
@@ -17,7 +17,7 @@ public record NodeReport(
     LevelRange supportedLevels,
     String release,
     boolean isStopping,
-    boolean hasBulkLoad,
+    BulkActivity bulkActivity,
     long durableVersion,
     NodePressure pressure,
     NodeSpeed speed,
@@ -29,7 +29,7 @@ public record NodeReport(
         new LevelRange(reader.readVarintAsInt(), reader.readVarintAsInt()),
         reader.readString(),
         reader.readBoolean(),
-        reader.readBoolean(),
+        BulkActivity.values()[reader.readBoundedInt(BulkActivity.values().length - 1)],
         reader.readVarint(),
         NodePressure.CODEC.decode(reader.readBytes()),
         NodeSpeed.CODEC.decode(reader.readBytes()),
@@ -44,12 +44,16 @@ public record NodeReport(
         .writeVarint(supportedLevels.maximum())
         .writeString(release)
         .writeBoolean(isStopping)
-        .writeBoolean(hasBulkLoad)
+        .writeVarint(bulkActivity.ordinal())
         .writeVarint(durableVersion);
     writer.writeBytes(NodePressure.CODEC.encode(pressure));
     writer.writeBytes(NodeSpeed.CODEC.encode(speed));
     writer.writeBytes(NodeFaults.CODEC.encode(faults));
     writer.writeList(replicas, ReplicaReport::write);
+  }
+
+  public boolean hasBulkLoad() {
+    return bulkActivity != BulkActivity.NONE;
   }
 
   public int countPartitionLeaders() {

@@ -2,11 +2,13 @@ package io.epochsync.cluster.data.erasure;
 
 import io.epochsync.cluster.data.admission.BulkLoad;
 import io.epochsync.consensus.runtime.EventLoop;
-import io.epochsync.consensus.runtime.Futures;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
-/** Limits a sweep's share of a node's time by a pause after each job. Owned by the event loop. */
+/**
+ * Limits a sweep's share of a node's time by a pause after each job, which a storm extends to its
+ * end. Owned by the event loop.
+ */
 final class SweepThrottle {
   /** The pause after a job, as a multiple of the job's duration. */
   private static final int PAUSE_FACTOR = 2;
@@ -15,6 +17,7 @@ final class SweepThrottle {
   private static final int OVERLOAD_PAUSE_FACTOR = 10;
 
   private static final long MAX_PAUSE_MILLIS = 10_000;
+  private static final long STORM_POLL_MILLIS = 500;
 
   /** After this time only overload adds pauses, so that a large store is erased within the hour. */
   private static final long MAX_THROTTLED_MILLIS = 15 * 60_000;
@@ -57,7 +60,17 @@ final class SweepThrottle {
               long pauseMillis =
                   (loop.getMonotonicMillis() - startMillis)
                       * (bulkLoad.isUnderBulkLoad() ? OVERLOAD_PAUSE_FACTOR : pauseFactor);
-              return Futures.completeAfter(loop, Math.min(pauseMillis, MAX_PAUSE_MILLIS), null);
+              CompletableFuture<Void> end = new CompletableFuture<>();
+              loop.schedule(Math.min(pauseMillis, MAX_PAUSE_MILLIS), () -> completeAfterStorm(end));
+              return end;
             });
+  }
+
+  private void completeAfterStorm(CompletableFuture<Void> end) {
+    if (bulkLoad.storms.isInStorm() && loop.getMonotonicMillis() < throttleEndMillis) {
+      loop.schedule(STORM_POLL_MILLIS, () -> completeAfterStorm(end));
+    } else {
+      end.complete(null);
+    }
   }
 }

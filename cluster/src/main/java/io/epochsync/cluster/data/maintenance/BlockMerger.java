@@ -22,8 +22,8 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Merges the stored blocks of this shard's feeds into spans, on every replica and one span at a
- * time. Under bulk load it takes only feeds that have grown by more than a storm adds, so that an
- * import leaves no backlog of merges. Owned by the event loop.
+ * time. It waits during a storm. Under longer bulk load it takes the feeds that have grown much, so
+ * that an import leaves no backlog of merges. Owned by the event loop.
  */
 public final class BlockMerger {
   private static final long PASS_INTERVAL_MILLIS = 1_000;
@@ -32,9 +32,6 @@ public final class BlockMerger {
   private static final int PAUSE_FACTOR = 1;
 
   private static final long MAX_PAUSE_MILLIS = 1_000;
-
-  /** A shard's queues empty repeatedly during a storm, so bulk load counts for this much longer. */
-  private static final long BULK_LOAD_HOLD_MILLIS = 3_000;
 
   private static final long MIN_CHANGES_UNDER_BULK_LOAD = 32_768;
 
@@ -47,7 +44,6 @@ public final class BlockMerger {
   private final BulkLoad bulkLoad;
   private final DecisionCounter decisions;
   private final Deque<Target> remainingTargets = new ArrayDeque<>();
-  private long bulkLoadEndMillis = Long.MIN_VALUE;
 
   private record Target(PartitionReplica replica, Partition state, Team team) {
     SealedBlocks getBlocks() {
@@ -73,7 +69,7 @@ public final class BlockMerger {
   }
 
   private void startPass() {
-    boolean isUnderBulkLoad = checkBulkLoad();
+    boolean isUnderBulkLoad = bulkLoad.storms.isInBurst();
     List<Target> due = new ArrayList<>();
     for (PartitionReplica replica : replicas.values()) {
       for (Team team : replica.getState().getTeams()) {
@@ -92,11 +88,11 @@ public final class BlockMerger {
     Target target = remainingTargets.poll();
     if (target == null) {
       schedule();
-    } else if (!isDue(target, checkBulkLoad()) || !mayRewrite(target)) {
+    } else if (!isDue(target, bulkLoad.storms.isInBurst()) || !mayRewrite(target)) {
       loop.executeBulk(this::visitNextTarget);
     } else {
       CompletableFuture<?> checkpoint =
-          needsCheckpoint(target, checkBulkLoad())
+          needsCheckpoint(target, bulkLoad.storms.isInBurst())
               ? target.replica.getStateMachine().checkpoint()
               : completedFuture(true);
       Futures.onComplete(
@@ -150,15 +146,9 @@ public final class BlockMerger {
   /** A span takes more disk space until a compaction has dropped its blocks. */
   private boolean mayRewrite(Target target) {
     RaftHost.LogStatus log = host.getLogStatus();
-    return target.replica.isServing(target.state) && !log.isReplaying() && !log.isDiskFull();
-  }
-
-  /** Returns whether the shard is under bulk load, or was at a recent call. */
-  private boolean checkBulkLoad() {
-    long nowMillis = loop.getMonotonicMillis();
-    if (bulkLoad.isUnderBulkLoad()) {
-      bulkLoadEndMillis = nowMillis + BULK_LOAD_HOLD_MILLIS;
-    }
-    return nowMillis < bulkLoadEndMillis;
+    return target.replica.isServing(target.state)
+        && !log.isReplaying()
+        && !log.isDiskFull()
+        && !bulkLoad.storms.isInStorm();
   }
 }

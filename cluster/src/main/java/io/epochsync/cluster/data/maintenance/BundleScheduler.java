@@ -21,8 +21,8 @@ import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Runs the due {@link BundlePass}es of a shard's replicas, one step at a time and never while
- * catch-ups wait. Under any other load it takes only the led teams whose bundles are about to
+ * Runs the due {@link BundlePass}es of a shard's replicas, one step at a time and never in a storm
+ * or while pages wait. Under any other load it takes only the led teams whose bundles are about to
  * become unusable. Their cost is proportional to the writes, and an import leaves no backlog of
  * them. All other passes wait for a quiet minute. Nothing waits for a pass, because a resync builds
  * the states that are not stored. See journal/state-bundles.md. Owned by the event loop.
@@ -31,7 +31,7 @@ public final class BundleScheduler {
   private static final long INTERVAL_MILLIS = 1_000;
 
   /** A shard's queues empty repeatedly during a storm, so waiting readers count this long. */
-  private static final long STORM_HOLD_MILLIS = 3_000;
+  private static final long PAGES_HOLD_MILLIS = 3_000;
 
   /** After bulk load, flushes, merges and compactions need the spare time first. */
   private static final long QUIET_MILLIS = 60_000;
@@ -48,9 +48,10 @@ public final class BundleScheduler {
   private final DataPlaneConfig config;
   private final PartitionTable<PartitionReplica> replicas;
   private final BulkLoad bulkLoad;
+  private final CacheWarmer cacheWarmer;
   private final DecisionCounter decisions;
   private final Deque<Target> dueTeams = new ArrayDeque<>();
-  private long stormEndMillis = Long.MIN_VALUE;
+  private long pagesEndMillis = Long.MIN_VALUE;
   private long quietStartMillis = Long.MIN_VALUE;
 
   private record Target(PartitionReplica replica, Partition state, Team team) {}
@@ -61,12 +62,14 @@ public final class BundleScheduler {
       DataPlaneConfig config,
       PartitionTable<PartitionReplica> replicas,
       BulkLoad bulkLoad,
+      CacheWarmer cacheWarmer,
       DecisionCounter decisions) {
     this.loop = loop;
     this.host = host;
     this.config = config;
     this.replicas = replicas;
     this.bulkLoad = bulkLoad;
+    this.cacheWarmer = cacheWarmer;
     this.decisions = decisions;
   }
 
@@ -113,12 +116,15 @@ public final class BundleScheduler {
   private boolean checkLoad() {
     long nowMillis = loop.getMonotonicMillis();
     if (bulkLoad.hasWaitingPages()) {
-      stormEndMillis = nowMillis + STORM_HOLD_MILLIS;
+      pagesEndMillis = nowMillis + PAGES_HOLD_MILLIS;
     }
-    if (bulkLoad.isUnderBulkLoad()) {
+    if (bulkLoad.storms.isInBurst()) {
       quietStartMillis = nowMillis + QUIET_MILLIS;
     }
-    return nowMillis >= stormEndMillis
+    return nowMillis >= pagesEndMillis
+        && !bulkLoad.storms.isInStorm()
+        // Every returning tablet needs the filtered blocks, and few need a bundle.
+        && !cacheWarmer.hasBuildBacklog()
         && !host.getLogStatus().isReplaying()
         && !host.getLogStatus().isDiskFull()
         && config.shortage().get().isEmpty();

@@ -176,6 +176,11 @@ public final class CacheWarmer {
     return led.isInReassignmentBurst;
   }
 
+  /** Returns whether the led teams have enough builds to use several workers. */
+  boolean hasBuildBacklog() {
+    return runningBuildCount > 1;
+  }
+
   public void schedule() {
     loop.schedule(CHECK_INTERVAL_MILLIS, this::checkTeams);
   }
@@ -218,7 +223,7 @@ public final class CacheWarmer {
     isTaskScheduled = false;
     // The builds of a resync have no priority over these.
     if (bulkLoad.isUnderBulkLoad()
-        || bulkLoad.resyncPages().getRunningWeight() > 0
+        || bulkLoad.hasWaitingPages()
         || host.getLogStatus().isReplaying()
         || (led.isInReassignmentBurst && loop.getBatchingMillis() >= SATURATED_BATCHING_MILLIS)) {
       return;

@@ -24,7 +24,8 @@ import java.util.function.ToLongFunction;
 /**
  * Keeps the segments and buffered changes of all partitions within their budget by flushing the
  * largest segments, and pauses bulk writes while checkpoints fall behind. A third of the budget is
- * kept free for bursts, which then need no checkpoint. Owned by the event loop.
+ * kept free for bursts, which then need no checkpoint, and a storm may exceed the budget by another
+ * third. Owned by the event loop.
  *
  * <p>It also bounds the log that a restart replays, by checkpointing and syncing while the shard
  * has no bulk load. Under bulk load, the budget and the size of the log are the bounds.
@@ -47,7 +48,6 @@ public final class CheckpointScheduler {
   private final CheckpointBacklog backlog;
   private final BulkLoad bulkLoad;
   private final DecisionCounter decisions;
-  private final BurstDetector bursts = new BurstDetector();
   private int runningCount;
   private boolean isSaving;
 
@@ -84,8 +84,6 @@ public final class CheckpointScheduler {
         INTERVAL_MILLIS,
         () -> {
           caches.trimAll();
-          bursts.recordInterval(
-              INTERVAL_MILLIS, bulkLoad.isUnderBulkLoad(), loop.getBatchingMillis() > 0);
           startCheckpoint();
           boundReplay();
           schedule();
@@ -104,24 +102,23 @@ public final class CheckpointScheduler {
         pages.getUsedBytes() > pages.getBudgetBytes() * 15 / 16
             && sumValues(machines, CheckpointScheduler::getChangedPageBytes)
                 > pages.getBudgetBytes() * 2 / 3;
-    bulkLoad
-        .bulkWrites()
-        .setPaused(
-            usedBytes + sumValues(machines, PartitionStateMachine::getCheckpointingBytes)
-                    > budgetBytes * 3 / 2
-                || (lacksPages && pages.getUsedBytes() > pages.getBudgetBytes() * 5 / 4));
+    bulkLoad.bulkWrites.setPaused(
+        usedBytes + sumValues(machines, PartitionStateMachine::getCheckpointingBytes)
+                > budgetBytes * 3 / 2
+            || (lacksPages && pages.getUsedBytes() > pages.getBudgetBytes() * 5 / 4));
+    boolean isInBurst = bulkLoad.storms.isInBurst();
+    long limitBytes = bulkLoad.storms.isInStorm() ? budgetBytes * 4 / 3 : budgetBytes;
     // On a full disk a checkpoint blocks its thread, which long reads also need.
-    boolean isUrgent = (usedBytes > budgetBytes || lacksPages) && !host.getLogStatus().isDiskFull();
+    boolean isUrgent = (usedBytes > limitBytes || lacksPages) && !host.getLogStatus().isDiskFull();
     if (runningCount >= (isUrgent ? MAX_RUNNING_CHECKPOINTS : 1)) {
       return;
     }
-    if (lacksPages && usedBytes <= budgetBytes) {
+    if (lacksPages && usedBytes <= limitBytes) {
       findLargest(machines, CheckpointScheduler::getChangedPageBytes).ifPresent(this::releasePages);
       return;
     }
     long bufferedBytes = sumValues(machines, CheckpointScheduler::getBufferedBytes);
-    switch (selectAction(
-        usedBytes - bufferedBytes, bufferedBytes, budgetBytes, bursts.isInBurst())) {
+    switch (selectAction(usedBytes - bufferedBytes, bufferedBytes, limitBytes, isInBurst)) {
       case CHECKPOINT ->
           findLargest(machines, CheckpointScheduler::getBufferedBytes)
               .ifPresent(this::runCheckpoint);
@@ -191,7 +188,7 @@ public final class CheckpointScheduler {
     long maxCost = Math.min(MAX_REPLAY_COST, config.checkpointBytes());
     List<PartitionStateMachine> machines = listMachines();
     if (isSaving
-        || bursts.isInBurst()
+        || bulkLoad.storms.isInBurst()
         || host.getLogStatus().isReplaying()
         || sumValues(machines, PartitionStateMachine::getReplayCost) < maxCost * 7 / 8) {
       return;

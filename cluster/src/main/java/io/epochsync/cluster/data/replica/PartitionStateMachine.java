@@ -246,7 +246,7 @@ public final class PartitionStateMachine implements ReplicatedStateMachine {
       LogEntry entry = decodeEntry(payload);
       if (entry != null) {
         if (releasePermit == null && readsHeldWrites(entry)) {
-          releasePermit = bulkLoad.bulkWrites().releases.acquireEntryPermit(releaseApplied);
+          releasePermit = bulkLoad.bulkWrites.releases.acquireEntryPermit(releaseApplied);
         }
         if (releasePermit != null && !releasePermit.isDone()) {
           return releasePermit;
