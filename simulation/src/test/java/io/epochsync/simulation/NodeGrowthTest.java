@@ -3,24 +3,31 @@ package io.epochsync.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochsync.cluster.data.admission.DiskSpace;
+import io.epochsync.consensus.ReplicaStatus;
 import io.epochsync.simulation.cluster.ClusterShape;
 import io.epochsync.simulation.cluster.SimulatedNode;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /**
- * Counts the frames of idle clusters, of reassignments and of a restart. {@code -Dgrowth.nodeCount}
- * sets the size of the larger one.
+ * Counts the frames and bytes of a cluster's formation, of its idle time, of reassignments, of a
+ * restart and of the loss of ten nodes. {@code -Dgrowth.nodeCount} sets the size of the larger one.
  */
 final class NodeGrowthTest {
   private static final int SMALL_NODE_COUNT = 30;
   private static final int LARGE_NODE_COUNT = Integer.getInteger("growth.nodeCount", 90);
   private static final double MAX_GROWTH = 1.2;
   private static final int REASSIGNMENT_COUNT = 40;
+  private static final int KILLED_NODE_COUNT = 10;
+  private static final int PARTITIONS_PER_NODE = 2;
 
-  /** A multiple of every periodic interval. */
+  /** A multiple of every periodic interval of a small cluster. */
   private static final long WINDOW_MILLIS = 3_000;
 
   /**
@@ -29,24 +36,40 @@ final class NodeGrowthTest {
    */
   private static final long MAX_IDLE_FRAMES_PER_NODE = 40 * WINDOW_MILLIS / 1_000;
 
+  /** The controller's leader also answers up to 400 heartbeats in a second. */
+  private static final long MAX_IDLE_FRAMES_OF_BUSIEST_NODE = 500 * WINDOW_MILLIS / 1_000;
+
   private static final long RECOVERY_MILLIS = 10_000;
+
+  /** What the nodes have sent in one period. */
+  private record Traffic(double framesPerNode, double bytesPerNode, long framesOfBusiestNode) {}
 
   /**
    * @param restartLinkCount the pairs of nodes that exchange a frame only because one node restarts
    */
   private record Costs(
-      double idleFramesPerNode, double framesPerReassignment, int restartLinkCount) {}
+      Traffic formation,
+      Traffic idle,
+      double framesPerReassignment,
+      int restartLinkCount,
+      Traffic loss) {}
 
   @Test
   void costsDoNotGrowWithTheCluster() {
-    Costs small = new Measurement(SMALL_NODE_COUNT, 2).measureCosts();
-    Costs large = new Measurement(LARGE_NODE_COUNT, 2).measureCosts();
+    Costs small = new Measurement(SMALL_NODE_COUNT, PARTITIONS_PER_NODE).measureCosts();
+    Costs large = new Measurement(LARGE_NODE_COUNT, PARTITIONS_PER_NODE).measureCosts();
 
     String description = small + ", " + large;
-    assertThat(large.idleFramesPerNode).as(description).isLessThan(MAX_IDLE_FRAMES_PER_NODE);
-    assertThat(large.idleFramesPerNode)
+    System.out.println(description);
+    assertThat(large.idle.framesPerNode).as(description).isLessThan(MAX_IDLE_FRAMES_PER_NODE);
+    assertThat(large.idle.framesOfBusiestNode)
         .as(description)
-        .isLessThan(MAX_GROWTH * small.idleFramesPerNode);
+        .isLessThan(MAX_IDLE_FRAMES_OF_BUSIEST_NODE);
+    assertBoundedGrowth(small.idle, large.idle, MAX_GROWTH);
+    assertBoundedGrowth(small.loss, large.loss, MAX_GROWTH);
+    // Each new partition compares its sequences with those of all others.
+    assertBoundedGrowth(
+        small.formation, large.formation, MAX_GROWTH * LARGE_NODE_COUNT / SMALL_NODE_COUNT);
     assertThat(large.framesPerReassignment)
         .as(description)
         .isLessThan(MAX_GROWTH * small.framesPerReassignment);
@@ -55,18 +78,29 @@ final class NodeGrowthTest {
 
   @Test
   void idleFramesDoNotGrowWithThePartitions() {
-    long frameCount = new Measurement(SMALL_NODE_COUNT, 8).countIdleFrames();
+    Traffic idle = new Measurement(SMALL_NODE_COUNT, 8).measureIdleTraffic();
 
-    assertThat(frameCount).isLessThan(MAX_IDLE_FRAMES_PER_NODE * SMALL_NODE_COUNT);
+    assertThat(idle.framesPerNode).isLessThan(MAX_IDLE_FRAMES_PER_NODE);
+  }
+
+  private static void assertBoundedGrowth(Traffic small, Traffic large, double maxFactor) {
+    assertThat(large.framesPerNode)
+        .as("%s, %s", small, large)
+        .isLessThan(maxFactor * small.framesPerNode);
+    assertThat(large.bytesPerNode)
+        .as("%s, %s", small, large)
+        .isLessThan(maxFactor * small.bytesPerNode);
   }
 
   private static final class Measurement {
     private final Scenario scenario;
     private final List<SimulatedNode> nodes;
-    private final Set<Set<Integer>> links = new HashSet<>();
-    private long frameCount;
+    private final long[] frameCounts;
+    private final BitSet links = new BitSet();
+    private long byteCount;
 
     Measurement(int nodeCount, int partitionsPerNode) {
+      frameCounts = new long[nodeCount];
       scenario =
           new Scenario(
               new ClusterShape(
@@ -76,44 +110,52 @@ final class NodeGrowthTest {
                   1 << 20,
                   1L << 30,
                   Long.MAX_VALUE,
-                  300_000));
+                  300_000),
+              this::recordFrame);
       nodes = scenario.cluster.getNodes();
       nodes.forEach(node -> node.setDiskSpace(new DiskSpace(100L << 30, 1L << 30)));
-      scenario.cluster.setFrameListener(
-          (source, target) -> {
-            frameCount++;
-            links.add(Set.of(source, target));
-          });
     }
 
     Costs measureCosts() {
+      scenario.scheduler.runFor(RECOVERY_MILLIS);
+      Traffic formation = summarizeTraffic();
       for (int index = 0; index <= REASSIGNMENT_COUNT; index++) {
         scenario.awaitResult(scenario.administrator.createTeam("t" + index));
         scenario.importPatient("p" + index, "t" + index);
       }
-
-      long idleFrameCount = countIdleFrames();
-      Set<Set<Integer>> idleLinks = Set.copyOf(links);
-      long reassignmentFrameCount =
-          countFrames(WINDOW_MILLIS, this::reassignPatients) - idleFrameCount;
-      countFrames(RECOVERY_MILLIS, this::restartNode);
+      Traffic idle = measureIdleTraffic();
+      BitSet idleLinks = (BitSet) links.clone();
+      Traffic reassignments = measureTraffic(WINDOW_MILLIS, () -> reassignPatients(1));
+      measureTraffic(RECOVERY_MILLIS, this::restartNode);
       assertThat(nodes).allMatch(SimulatedNode::isReady);
-      links.removeAll(idleLinks);
+      links.andNot(idleLinks);
+      int restartLinkCount = links.cardinality();
+      Traffic loss = measureTraffic(2 * RECOVERY_MILLIS, this::killNodes);
+      reassignPatients(0);
       return new Costs(
-          (double) idleFrameCount / nodes.size(),
-          (double) reassignmentFrameCount / REASSIGNMENT_COUNT,
-          links.size());
+          formation,
+          idle,
+          (reassignments.framesPerNode - idle.framesPerNode) * nodes.size() / REASSIGNMENT_COUNT,
+          restartLinkCount,
+          loss);
     }
 
-    long countIdleFrames() {
+    Traffic measureIdleTraffic() {
       scenario.scheduler.runFor(RECOVERY_MILLIS);
-      return countFrames(WINDOW_MILLIS, () -> {});
+      return measureTraffic(WINDOW_MILLIS, () -> {});
     }
 
-    private void reassignPatients() {
+    private void recordFrame(int sourceNode, int targetNode, int frameBytes) {
+      frameCounts[sourceNode]++;
+      byteCount += frameBytes;
+      links.set(
+          Math.min(sourceNode, targetNode) * frameCounts.length + Math.max(sourceNode, targetNode));
+    }
+
+    private void reassignPatients(int teamOffset) {
       for (int index = 0; index < REASSIGNMENT_COUNT; index++) {
         scenario.awaitResult(
-            scenario.administrator.assignPatient("p" + index, List.of("t" + (index + 1))));
+            scenario.administrator.assignPatient("p" + index, List.of("t" + (index + teamOffset))));
       }
     }
 
@@ -126,14 +168,38 @@ final class NodeGrowthTest {
       node.startProcess();
     }
 
-    private long countFrames(long durationMillis, Runnable action) {
+    /** Kills up to a tenth of the nodes, no two of which share a group. */
+    private void killNodes() {
+      Set<Integer> degradedGroups = new HashSet<>();
+      int remainingCount = Math.min(KILLED_NODE_COUNT, nodes.size() / 10);
+      for (SimulatedNode node : nodes.reversed()) {
+        List<Integer> groups = node.listReplicas().stream().map(ReplicaStatus::group).toList();
+        if (remainingCount > 0
+            && node != scenario.leader
+            && Collections.disjoint(groups, degradedGroups)) {
+          degradedGroups.addAll(groups);
+          node.killProcess();
+          remainingCount--;
+        }
+      }
+      assertThat(remainingCount).isZero();
+    }
+
+    private Traffic measureTraffic(long durationMillis, Runnable action) {
       long endMillis = scenario.scheduler.getTimeMillis() + durationMillis;
-      frameCount = 0;
+      Arrays.fill(frameCounts, 0);
+      byteCount = 0;
       links.clear();
       action.run();
       assertThat(scenario.scheduler.getTimeMillis()).isLessThan(endMillis);
       scenario.scheduler.runFor(endMillis - scenario.scheduler.getTimeMillis());
-      return frameCount;
+      return summarizeTraffic();
+    }
+
+    private Traffic summarizeTraffic() {
+      LongSummaryStatistics frames = Arrays.stream(frameCounts).summaryStatistics();
+      return new Traffic(
+          frames.getAverage(), (double) byteCount / frameCounts.length, frames.getMax());
     }
   }
 }

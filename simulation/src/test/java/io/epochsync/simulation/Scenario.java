@@ -36,7 +36,11 @@ final class Scenario {
   }
 
   Scenario(ClusterShape shape) {
-    cluster = new SimulatedCluster(scheduler, shape);
+    this(shape, (_, _, _) -> {});
+  }
+
+  Scenario(ClusterShape shape, SimulatedCluster.FrameListener frameListener) {
+    cluster = new SimulatedCluster(scheduler, shape, frameListener);
     leader = cluster.getNodes().stream().filter(SimulatedNode::isLeader).findFirst().orElseThrow();
     otherNode = cluster.getNodes().get((leader.getId() + 1) % cluster.getNodes().size());
     administrator = new Administrator(cluster, List.of(leader));

@@ -39,6 +39,9 @@ import org.jspecify.annotations.Nullable;
 public final class LoadContext {
   private static final int ROUTE_REFRESH_CONCURRENCY = 32;
 
+  /** With fewer, a request to a busy node of a large cluster would wait for another's response. */
+  private static final int MIN_CONNECTIONS_PER_NODE = 4;
+
   final Plan plan;
   final Workload workload;
   final RunClock clock;
@@ -109,7 +112,11 @@ public final class LoadContext {
    */
   ConnectionPool createSharedPool(Connector connector, int connectionCount) {
     return new ConnectionPool(
-        connector, Link.createUnconstrained(), Math.max(2, connectionCount / urls.size()));
+        connector, Link.createUnconstrained(), divideConnections(connectionCount, urls.size()));
+  }
+
+  static int divideConnections(int connectionCount, int nodeCount) {
+    return Math.max(MIN_CONNECTIONS_PER_NODE, connectionCount / nodeCount);
   }
 
   /** Learns the current replicas of the selected teams through two initial members of each. */

@@ -29,6 +29,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
 
 /**
  * A shard's warm-up, storm and final pull. The load is open-loop: every operation starts at its
@@ -48,12 +49,13 @@ public final class MeasuredLoad {
   private static final int ADMIN_CONNECTION_COUNT = 192;
 
   /** The connections that a process opens besides those of storm tablets and of streams. */
-  public static final int SHARED_CONNECTION_COUNT =
+  private static final int SHARED_CONNECTION_COUNT =
       2 * LIVE_CONNECTION_COUNT + ADMIN_CONNECTION_COUNT;
 
   /** Live writes wait for no handshake as long as their latency is below this. */
   private static final double PRECONNECTED_WRITE_SECONDS = 0.5;
 
+  private static final int CONCURRENT_NODE_COUNT = 64;
   private static final int VERIFY_CONCURRENCY = 256;
   private static final long TEAM_LIST_INTERVAL_MICROS = 60_000_000;
   private static final int MAX_DOWNLOADED_RECORDS = 1_000_000;
@@ -138,6 +140,7 @@ public final class MeasuredLoad {
         workload.liveWritesPerSecond() * workload.scale() * PRECONNECTED_WRITE_SECONDS;
     Tasks.runAll(
         context.urls,
+        CONCURRENT_NODE_COUNT,
         url -> {
           livePool.openConnections(url, (int) Math.ceil(liveCount / poolCount));
           adminPool.openConnections(url, Math.ceilDiv(ADMIN_CONNECTION_COUNT, poolCount));
@@ -278,6 +281,14 @@ public final class MeasuredLoad {
                 () ->
                     TeamPull.startWithoutCursor(context, entry.getValue(), entry.getKey())
                         .pullTeam(pool)));
+  }
+
+  /** Returns the most connections that the shared pools open to {@code nodeCount} nodes. */
+  public static int countSharedConnections(int nodeCount) {
+    return nodeCount
+        * IntStream.of(LIVE_CONNECTION_COUNT, LIVE_CONNECTION_COUNT, ADMIN_CONNECTION_COUNT)
+            .map(count -> LoadContext.divideConnections(count, nodeCount))
+            .sum();
   }
 
   private long toRunMicros(double seconds) {

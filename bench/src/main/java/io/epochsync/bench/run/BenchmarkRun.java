@@ -53,7 +53,7 @@ import org.jspecify.annotations.Nullable;
  * phases run on their own thread, while the caller's thread prints progress and monitors the nodes.
  */
 public final class BenchmarkRun {
-  private static final int MONITOR_INTERVAL_SECONDS = 2;
+  private static final long SAMPLES_PER_STATUS = 2;
   private static final long START_DELAY_MICROS = 500_000;
 
   private final Plan plan;
@@ -82,7 +82,7 @@ public final class BenchmarkRun {
     this.mesh = mesh;
     progress = new Progress(progressOutput);
     plan = new Plan(workload, mesh.getShard());
-    requireFileDescriptors(plan);
+    requireFileDescriptors(plan, cluster.getUrls().size());
     cursorFile = cursorPath == null ? null : new CursorFile(cursorPath, plan);
     usage = new UsageMonitor(cluster);
     catalog =
@@ -140,14 +140,14 @@ public final class BenchmarkRun {
     };
   }
 
-  private static void requireFileDescriptors(Plan plan) {
+  private static void requireFileDescriptors(Plan plan, int nodeCount) {
     Fleet fleet = plan.getFleet();
     IntStream followers =
         plan.getWorkload().livePollSeconds() == 0
             ? fleet.streamTablets(Fleet.Role.LIVE)
             : IntStream.empty();
     long connectionCount =
-        MeasuredLoad.SHARED_CONNECTION_COUNT
+        MeasuredLoad.countSharedConnections(nodeCount)
             + IntStream.concat(fleet.streamTablets(Fleet.Role.STORM), followers)
                 .filter(tablet -> plan.getShard().ownsKey(fleet.getHomeTeam(tablet)))
                 .mapToLong(tablet -> fleet.getTabletTeams(tablet).length)
@@ -167,7 +167,9 @@ public final class BenchmarkRun {
     UsageSample previous = takeSample();
     while (true) {
       try {
-        return phases.get(MONITOR_INTERVAL_SECONDS, TimeUnit.SECONDS);
+        return phases.get(
+            SAMPLES_PER_STATUS * ServerSampler.computeIntervalSeconds(cluster.getUrls().size()),
+            TimeUnit.SECONDS);
       } catch (TimeoutException _) {
         UsageSample sample = takeSample();
         UsageSample interval = sample.subtract(previous);

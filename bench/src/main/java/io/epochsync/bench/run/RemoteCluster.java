@@ -1,10 +1,12 @@
 package io.epochsync.bench.run;
 
+import io.epochsync.bench.load.Tasks;
 import io.epochsync.bench.report.MetricsSample;
 import io.epochsync.bench.report.NodeUsage;
 import io.epochsync.bench.workload.Workload;
 import io.epochsync.client.wire.Problem;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
@@ -13,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A cluster that something else started. Its usage comes from {@code /metrics}. */
 public final class RemoteCluster implements TargetCluster, AutoCloseable {
+  private static final int CONCURRENT_CHECK_COUNT = 32;
+  private static final int CHECK_ATTEMPT_COUNT = 3;
+
   private final List<String> urls;
   private final @Nullable Path authorityFile;
   private final MetricsClient client;
@@ -27,13 +32,23 @@ public final class RemoteCluster implements TargetCluster, AutoCloseable {
     this.urls = List.copyOf(urls);
     this.authorityFile = authorityFile;
     client = new MetricsClient(authorityFile);
-    for (String url : urls) {
-      Problem problem = client.fetchPath(url, "/health/live").problem();
-      if (problem != null) {
-        close();
-        throw new IOException("cannot reach " + url + ": " + problem);
+    try {
+      Tasks.runAll(urls, CONCURRENT_CHECK_COUNT, this::requireResponse);
+    } catch (UncheckedIOException error) {
+      close();
+      throw error.getCause();
+    }
+  }
+
+  private void requireResponse(String url) {
+    Problem problem = null;
+    for (int attempt = 0; attempt < CHECK_ATTEMPT_COUNT; attempt++) {
+      problem = client.fetchPath(url, "/health/live").problem();
+      if (problem == null) {
+        return;
       }
     }
+    throw new UncheckedIOException(new IOException("cannot reach " + url + ": " + problem));
   }
 
   @Override

@@ -9,13 +9,15 @@ import java.util.List;
 import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
 
-/** Reads each server's metrics at every whole second relative to the storm's start. */
+/** Reads each server's metrics at whole seconds relative to the storm's start. */
 final class ServerSampler implements AutoCloseable {
-  private static final long INTERVAL_MICROS = 1_000_000;
+  /** The samples of a large cluster would otherwise fill the heap and the cores of generator 0. */
+  private static final int MAX_SAMPLES_PER_SECOND = 200;
 
   private final MetricsClient client;
   private final RunClock clock;
   private final long stormStartMicros;
+  private final long intervalMicros;
   private final List<ServerTimeline> timelines;
   private volatile boolean isClosed;
 
@@ -24,8 +26,13 @@ final class ServerSampler implements AutoCloseable {
       throws IOException {
     client = new MetricsClient(authorityFile);
     this.clock = clock;
+    intervalMicros = RunClock.toMicros(computeIntervalSeconds(urls.size()));
     this.stormStartMicros = stormStartMicros;
     timelines = urls.stream().map(this::startSampling).toList();
+  }
+
+  static int computeIntervalSeconds(int serverCount) {
+    return Math.max(1, Math.ceilDiv(serverCount, MAX_SAMPLES_PER_SECOND));
   }
 
   List<ServerTimeline> getTimelines() {
@@ -48,7 +55,7 @@ final class ServerSampler implements AutoCloseable {
             if (sample != null) {
               timeline.samples().put(elapsedMicros / 1e6, sample);
             }
-            clock.sleepMicros(INTERVAL_MICROS - Math.floorMod(elapsedMicros, INTERVAL_MICROS));
+            clock.sleepMicros(intervalMicros - Math.floorMod(elapsedMicros, intervalMicros));
           }
         });
     return timeline;

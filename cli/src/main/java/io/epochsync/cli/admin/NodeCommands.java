@@ -50,9 +50,11 @@ final class NodeCommands extends AdminSubcommand {
       @Parameters(arity = "1..*", paramLabel = "NODE", description = "Node IDs.")
           List<Integer> nodes)
       throws IOException {
+    ControlConfig timing =
+        ControlConfig.DEFAULT.scaleToCluster(
+            getClient().send("GET", "/cluster").path("nodes").size());
     // Until then, the status can miss a crash that preceded this command.
-    AdminClient.sleepMillis(
-        ControlConfig.DEFAULT.getDownTimeoutMillis() + ControlConfig.DEFAULT.heartbeatMillis());
+    AdminClient.sleepMillis(timing.getDownTimeoutMillis() + timing.heartbeatMillis());
     String reason = StopCheck.findRefusal(getClient().send("GET", "/cluster"), nodes);
     getOutput()
         .printDocument(

@@ -17,6 +17,7 @@ import io.epochsync.cluster.control.state.NodeRecord;
 import io.epochsync.cluster.control.state.NodeSpeed;
 import io.epochsync.cluster.control.state.Placement;
 import io.epochsync.cluster.control.state.ShardStateCache;
+import io.epochsync.cluster.runtime.ControlConfig;
 import io.epochsync.cluster.runtime.RequestBatcher;
 import io.epochsync.cluster.spi.ClusterView;
 import io.epochsync.consensus.Member;
@@ -41,6 +42,7 @@ final class CachedClusterView implements ClusterView {
   private record Route(long topologyVersion, int leaderNode, List<Integer> nodes) {}
 
   private final Shard shard;
+  private final ControlConfig config;
   private final ErasureRecord erasureRecord;
   private final LossReporter lossReporter;
   private final MarkerRenewal markers;
@@ -63,6 +65,7 @@ final class CachedClusterView implements ClusterView {
 
   CachedClusterView(
       Shard shard,
+      ControlConfig config,
       ShardStateCache cache,
       ControllerClient controller,
       ReplicaManager replicas,
@@ -76,6 +79,7 @@ final class CachedClusterView implements ClusterView {
     this.lossReporter = lossReporter;
     losses = lossReporter.cache().getLosses();
     this.shard = shard;
+    this.config = config;
     this.erasureRecord = erasureRecord;
     this.replicas = replicas;
     this.stores = stores;
@@ -164,6 +168,11 @@ final class CachedClusterView implements ClusterView {
   @Override
   public int getPartitionCount() {
     return leaderHints.length;
+  }
+
+  @Override
+  public long getHeartbeatMillis() {
+    return state.scaleConfig(config).heartbeatMillis();
   }
 
   @Override

@@ -11,6 +11,7 @@ import io.epochsync.cluster.control.state.NodeReport;
 import io.epochsync.cluster.control.state.NodeSpeed;
 import io.epochsync.cluster.control.state.StateCache;
 import io.epochsync.cluster.runtime.ClusterNodeConfig;
+import io.epochsync.cluster.runtime.ControlConfig;
 import io.epochsync.cluster.runtime.NodeRuntime;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
@@ -68,7 +69,7 @@ final class HeartbeatSender {
   /** Returns whether the controller is silent, or all nodes that share a group with this one. */
   boolean isCutOff() {
     return Math.max(node.controller().getSilenceMillis(), node.links().getSilenceMillis())
-        >= config.control().getDownTimeoutMillis();
+        >= getTiming().getDownTimeoutMillis();
   }
 
   /** Sends a last heartbeat, so that the controller gives this node no more leaders. */
@@ -137,7 +138,11 @@ final class HeartbeatSender {
       var _ = node.markers().renewLocalMarker();
     }
     node.shards().sendToAll(shard -> shard.applyHeartbeatResponse(report, response));
-    scheduleHeartbeat(config.control().heartbeatMillis());
+    scheduleHeartbeat(getTiming().heartbeatMillis());
+  }
+
+  private ControlConfig getTiming() {
+    return node.cache().getState().scaleConfig(config.control());
   }
 
   private void recordContact() {
@@ -152,10 +157,10 @@ final class HeartbeatSender {
           failure.getMessage());
     }
     if (failureCount <= FAST_RETRY_COUNT) {
-      scheduleHeartbeat(config.control().heartbeatMillis() / FAST_RETRY_COUNT);
+      scheduleHeartbeat(getTiming().heartbeatMillis() / FAST_RETRY_COUNT);
     } else {
       node.discovery().refreshFromPeers(this::recordContact);
-      scheduleHeartbeat(config.control().heartbeatMillis());
+      scheduleHeartbeat(getTiming().heartbeatMillis());
     }
   }
 

@@ -87,6 +87,7 @@ final class JoinedShard {
     view =
         new CachedClusterView(
             host.getShard(),
+            context.config().control(),
             cache,
             controller,
             replicas,

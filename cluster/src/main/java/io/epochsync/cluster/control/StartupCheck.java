@@ -13,7 +13,10 @@ import io.epochsync.consensus.runtime.Disk;
 import io.epochsync.consensus.runtime.MetadataFile;
 import io.epochsync.protocol.MalformedDataException;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
@@ -28,6 +31,9 @@ public final class StartupCheck {
   public interface NodeProbe {
     boolean isNodeRunning(String address, long clusterId, RestoreNames names);
   }
+
+  /** Each probe costs a TLS handshake, and all nodes of a new cluster start together. */
+  private static final int MAX_PROBED_SEED_COUNT = 16;
 
   private StartupCheck() {}
 
@@ -131,7 +137,11 @@ public final class StartupCheck {
   }
 
   private static Set<String> listPeerAddresses(ClusterNodeConfig config, ClusterState state) {
-    Set<String> addresses = new TreeSet<>(config.seeds());
+    List<String> seeds = new ArrayList<>(config.seeds());
+    Collections.rotate(seeds, -config.nodeId());
+    Set<String> addresses =
+        new TreeSet<>(
+            state.isEmpty() ? seeds.stream().limit(MAX_PROBED_SEED_COUNT).toList() : seeds);
     for (NodeRecord node : state.getNodes()) {
       if (node.mode() != ClusterStatus.NodeMode.REMOVED) {
         addresses.add(node.descriptor().peerAddress());

@@ -4,8 +4,8 @@ package io.epochsync.cluster.runtime;
  * The timing and throttling of the control plane. The controller's leader applies its own values,
  * so give every node the same ones.
  *
- * @param heartbeatMillis the interval between a node's reports to the controller. A node is down
- *     after five intervals of silence.
+ * @param heartbeatMillis the interval between a node's reports to the controller, which {@link
+ *     #scaleToCluster} lengthens. A node is down after five intervals of silence.
  * @param replacementTimeoutMillis the silence after which a node is dead and its replicas are
  *     recreated on other nodes
  * @param maxMovesPerNode how many replicas may be moving to, or from, one node at a time
@@ -24,6 +24,9 @@ public record ControlConfig(
   /** The settings for production. */
   public static final ControlConfig DEFAULT = new ControlConfig(500, 300_000, 2, 1_800_000, 5_000);
 
+  /** A controller with one core must have time for its partitions too. */
+  private static final long MAX_HEARTBEATS_PER_SECOND = 400;
+
   public ControlConfig {
     requireAtLeast("heartbeatMillis", heartbeatMillis, 50);
     requireAtLeast("replacementTimeoutMillis", replacementTimeoutMillis, 10 * heartbeatMillis);
@@ -35,6 +38,21 @@ public record ControlConfig(
   /** Returns the silence after which a node is down. */
   public long getDownTimeoutMillis() {
     return 5 * heartbeatMillis;
+  }
+
+  /** Returns the settings with which {@code nodeCount} nodes do not overload the controller. */
+  public ControlConfig scaleToCluster(int nodeCount) {
+    long intervalMillis =
+        Math.clamp(
+            1_000L * nodeCount / MAX_HEARTBEATS_PER_SECOND,
+            heartbeatMillis,
+            Math.min(replacementTimeoutMillis, loadWindowMillis) / 10);
+    return new ControlConfig(
+        intervalMillis,
+        replacementTimeoutMillis,
+        maxMovesPerNode,
+        loadWindowMillis,
+        handoverTimeoutMillis);
   }
 
   public ControlConfig withReplacementTimeoutMillis(long millis) {

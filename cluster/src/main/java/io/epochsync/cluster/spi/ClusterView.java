@@ -52,6 +52,9 @@ public interface ClusterView {
 
   int getPartitionCount();
 
+  /** Returns the interval at which this node reports to the controller, and gets its hints. */
+  long getHeartbeatMillis();
+
   /** Returns the committed feature level, which every node supports. */
   int getFeatureLevel();
 

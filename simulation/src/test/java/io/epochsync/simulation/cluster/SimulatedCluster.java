@@ -48,10 +48,20 @@ public final class SimulatedCluster {
   private ClusterShape shape;
   private SimulatedNetwork network;
   private long skippedMillis;
-  private BiConsumer<Integer, Integer> frameListener = (_, _) -> {};
+  private final FrameListener frameListener;
+
+  /** Gets each frame between two nodes. */
+  public interface FrameListener {
+    void recordFrame(int sourceNode, int targetNode, int byteCount);
+  }
 
   /** Starts the nodes and waits until they are ready. */
   public SimulatedCluster(Scheduler scheduler, ClusterShape shape) {
+    this(scheduler, shape, (_, _, _) -> {});
+  }
+
+  public SimulatedCluster(Scheduler scheduler, ClusterShape shape, FrameListener frameListener) {
+    this.frameListener = frameListener;
     SimulationLog.attachScheduler(scheduler);
     this.scheduler = scheduler;
     checkers = new Checkers(scheduler);
@@ -73,19 +83,14 @@ public final class SimulatedCluster {
           new SimulatedNode(config, shape, network.addMachine(config.peerAddress()), checkers));
     }
     network.setFrameFilter(
-        (source, target, _) -> {
-          frameListener.accept(source, target);
+        (source, target, frame) -> {
+          frameListener.recordFrame(source, target, frame.length);
           nodes.get(source).pollMembershipChanges();
           return false;
         });
     nodes.forEach(SimulatedNode::startProcess);
     scheduler.runUntil(
         "the cluster forms", 60_000, () -> nodes.stream().allMatch(SimulatedNode::isReady));
-  }
-
-  /** Passes the source and the target node of each later frame to {@code listener}. */
-  public void setFrameListener(BiConsumer<Integer, Integer> listener) {
-    frameListener = listener;
   }
 
   public Scheduler getScheduler() {

@@ -139,10 +139,13 @@ final class Balancer {
   }
 
   private void updateObservation(long nowMillis) {
+    long maxSilenceMillis = 3 * state.scaleConfig(config).heartbeatMillis();
     Observation previous = observation;
     observation = detector.observeNodes(state.getNodes(), nowMillis);
     for (NodeRecord node : state.getNodes()) {
-      hints.recordSilence(node.getId(), observation.getNode(node.getId()).silenceMillis());
+      if (observation.getNode(node.getId()).silenceMillis() > maxSilenceMillis) {
+        hints.withdrawCapacity(node.getId());
+      }
       NodeHealth oldHealth = previous.getHealth(node.getId());
       NodeHealth health = observation.getHealth(node.getId());
       if (health != oldHealth

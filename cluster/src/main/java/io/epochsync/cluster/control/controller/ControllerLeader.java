@@ -71,9 +71,8 @@ final class ControllerLeader {
     state = stateMachine.getState();
     changes = new ChangeQueue(loop, group, stateMachine);
     retention = new CallRetention(loop);
-    detector = new FailureDetector(config);
-    hints =
-        new HintTable(loop.getRandom().nextLong(1, Long.MAX_VALUE), 3 * config.heartbeatMillis());
+    detector = new FailureDetector(() -> state.scaleConfig(config));
+    hints = new HintTable(loop.getRandom().nextLong(1, Long.MAX_VALUE));
     balancer = new Balancer(state, config, detector, hints);
     scheduleRound();
   }
@@ -310,7 +309,7 @@ final class ControllerLeader {
 
   private void scheduleRound() {
     loop.schedule(
-        config.heartbeatMillis(),
+        state.scaleConfig(config).heartbeatMillis(),
         () -> {
           if (!isStopped) {
             changes

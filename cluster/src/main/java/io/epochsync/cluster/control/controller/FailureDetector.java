@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 
 /**
  * Derives each node's health from the heartbeats that one leader of the controller has received.
@@ -26,12 +27,12 @@ final class FailureDetector {
 
   private record Heartbeat(NodeReport report, long receivedMillis) {}
 
-  private final ControlConfig config;
+  private final Supplier<ControlConfig> configSupplier;
   private final Map<Integer, Long> firstObservedMillis = new HashMap<>();
   private final Map<Integer, Heartbeat> heartbeats = new TreeMap<>();
 
-  FailureDetector(ControlConfig config) {
-    this.config = config;
+  FailureDetector(Supplier<ControlConfig> configSupplier) {
+    this.configSupplier = configSupplier;
   }
 
   void recordHeartbeat(NodeReport report, long nowMillis) {
@@ -59,6 +60,7 @@ final class FailureDetector {
   }
 
   private Observation.Node observeNode(int node, long nowMillis) {
+    ControlConfig config = configSupplier.get();
     Heartbeat heartbeat = heartbeats.get(node);
     long silenceMillis =
         nowMillis

@@ -18,7 +18,7 @@ import java.util.TreeMap;
  */
 final class HintTable {
   private final long id;
-  private final long maxSilenceMillis;
+
   private final Entries<HintUpdate.Leader> leaders = new Entries<>();
   private final Entries<NodeCapacity.Report> capacities = new Entries<>();
   private final Map<Integer, Long> removalCountsByNode = new HashMap<>();
@@ -26,10 +26,8 @@ final class HintTable {
   private long version;
   private long removalVersion;
 
-  /** The capacity of a node is withdrawn after {@code maxSilenceMillis} without a heartbeat. */
-  HintTable(long id, long maxSilenceMillis) {
+  HintTable(long id) {
     this.id = id;
-    this.maxSilenceMillis = maxSilenceMillis;
   }
 
   HintUpdate exchangeHints(int node, HintRequest request) {
@@ -63,10 +61,8 @@ final class HintTable {
     this.slowNodes = slowNodes;
   }
 
-  void recordSilence(int node, long silenceMillis) {
-    if (silenceMillis > maxSilenceMillis) {
-      capacities.putEntry(node, new NodeCapacity.Report(node, null));
-    }
+  void withdrawCapacity(int node) {
+    capacities.putEntry(node, new NodeCapacity.Report(node, null));
   }
 
   /** The latest value of each key, in the order of their changes. */

@@ -9,8 +9,10 @@ import io.epochsync.cluster.runtime.ClusterNodeConfig;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Failures;
 import io.epochsync.consensus.runtime.Futures;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Optional;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -26,6 +28,7 @@ import org.slf4j.LoggerFactory;
  * <p>Only the seed with the lowest node ID creates a cluster, only if its operator permits it, and
  * only if every seed answers that it has a new data directory. Each round asks two seeds, and only
  * a node that may be the creator asks all of them, so formation takes a linear number of requests.
+ * It asks a few at a time and keeps their answers, so one lost request does not repeat the others.
  */
 public final class ClusterFormation {
   private static final Logger LOGGER = LoggerFactory.getLogger(ClusterFormation.class);
@@ -39,6 +42,12 @@ public final class ClusterFormation {
 
   private static final long MAX_BACKOFF_MILLIS = 5_000;
 
+  /** Each request costs a TLS handshake, and a longer queue of them would time out. */
+  private static final int MAX_CONCURRENT_PROBES = 64;
+
+  /** The creator uses the answers to its requests for this long, counted from the first one. */
+  private static final long ANSWER_LIFETIME_MILLIS_PER_SEED = 150;
+
   /** The answer of the seed at {@code address}, or null with the reason in {@code failure}. */
   private record Probe(String address, @Nullable Announcement answer, String failure) {}
 
@@ -49,6 +58,8 @@ public final class ClusterFormation {
   private final Consumer<String> waitListener;
   private final CompletableFuture<Void> completion = new CompletableFuture<>();
   private final long startMillis;
+  private final Map<String, Announcement> foundersByAddress = new HashMap<>();
+  private long foundersExpiryMillis = Long.MIN_VALUE;
   private boolean mayCreateCluster;
   private String preferredSeed;
   private int lowestSeedId = Integer.MAX_VALUE;
@@ -90,7 +101,38 @@ public final class ClusterFormation {
           } else if (probes.getFirst().answer() == null || lowestSeedId < config.nodeId()) {
             scheduleRound(describeCreator() + describeFailures(probes));
           } else {
-            probeSeeds(config.seeds(), this::tryCreateCluster);
+            collectFounders();
+          }
+        });
+  }
+
+  private void collectFounders() {
+    if (loop.getMonotonicMillis() >= foundersExpiryMillis) {
+      foundersByAddress.clear();
+      foundersExpiryMillis =
+          loop.getMonotonicMillis() + ANSWER_LIFETIME_MILLIS_PER_SEED * config.seeds().size();
+    }
+    probeFounders(
+        config.seeds().stream().filter(seed -> !foundersByAddress.containsKey(seed)).toList(),
+        new ArrayList<>());
+  }
+
+  /** Asks {@code addresses}, adds to {@code probes}, and then tries to create the cluster. */
+  private void probeFounders(List<String> addresses, List<Probe> probes) {
+    int count = Math.min(MAX_CONCURRENT_PROBES, addresses.size());
+    probeSeeds(
+        addresses.subList(0, count),
+        newProbes -> {
+          for (Probe probe : newProbes) {
+            probes.add(probe);
+            if (probe.answer() != null) {
+              foundersByAddress.put(probe.address(), probe.answer());
+            }
+          }
+          if (count < addresses.size()) {
+            probeFounders(addresses.subList(count, addresses.size()), probes);
+          } else {
+            tryCreateCluster(probes);
           }
         });
   }
@@ -180,22 +222,25 @@ public final class ClusterFormation {
   }
 
   private void tryCreateCluster(List<Probe> probes) {
-    List<Announcement> founders = getResponses(probes);
-    Optional<String> obstacle =
-        founders.size() < probes.size() || lowestSeedId != config.nodeId()
-            ? Optional.of(describeCreator() + describeFailures(probes))
-            : InitialState.findConfigurationError(config, founders);
-    obstacle.ifPresentOrElse(
-        this::scheduleRound,
-        () -> {
-          LOGGER.info(
-              "Node {} creates a cluster of {} nodes with {} partitions of {} replicas",
-              config.nodeId(),
-              founders.size(),
-              config.partitionCount(),
-              config.replicationFactor());
-          saveState(InitialState.createState(config, founders, loop.getRandom()));
-        });
+    if (getResponses(probes).size() < probes.size() || lowestSeedId != config.nodeId()) {
+      scheduleRound(describeCreator() + describeFailures(probes));
+      return;
+    }
+    List<Announcement> founders = config.seeds().stream().map(foundersByAddress::get).toList();
+    // The operator corrects an error by restarting a seed, whose answer then changes.
+    foundersExpiryMillis = Long.MIN_VALUE;
+    InitialState.findConfigurationError(config, founders)
+        .ifPresentOrElse(
+            this::scheduleRound,
+            () -> {
+              LOGGER.info(
+                  "Node {} creates a cluster of {} nodes with {} partitions of {} replicas",
+                  config.nodeId(),
+                  founders.size(),
+                  config.partitionCount(),
+                  config.replicationFactor());
+              saveState(InitialState.createState(config, founders, loop.getRandom()));
+            });
   }
 
   private void saveState(ClusterState state) {
@@ -211,7 +256,13 @@ public final class ClusterFormation {
 
   private void scheduleRound(String waitReason) {
     waitListener.accept(waitReason);
-    long minDelayMillis = Math.max(MIN_RETRY_MILLIS, RETRY_MILLIS_PER_SEED * config.seeds().size());
+    boolean isCreator = mayCreateCluster && lowestSeedId == config.nodeId();
+    long minDelayMillis =
+        isCreator
+            ? MIN_RETRY_MILLIS
+            : Math.max(
+                MIN_RETRY_MILLIS,
+                discovery.addJitter(RETRY_MILLIS_PER_SEED * config.seeds().size()));
     long backoffMillis =
         Math.min(MAX_BACKOFF_MILLIS, (loop.getMonotonicMillis() - startMillis) / BACKOFF_DIVISOR);
     loop.schedule(Math.max(minDelayMillis, discovery.addJitter(backoffMillis)), this::startRound);

@@ -140,7 +140,7 @@ public final class ReplicaPlanner {
   private boolean canFinishJoining(int node) {
     return state.getNode(node).isActive()
         && observation.getNode(node).silenceMillis()
-            < CANCELLATION_HEARTBEATS * config.heartbeatMillis();
+            < CANCELLATION_HEARTBEATS * state.scaleConfig(config).heartbeatMillis();
   }
 
   /** Returns whether a voter of {@code placement} has to leave its node. */

@@ -3,6 +3,7 @@ package io.epochsync.cluster.control.state;
 import static java.util.Objects.requireNonNull;
 
 import io.epochsync.cluster.api.ClusterStatus;
+import io.epochsync.cluster.runtime.ControlConfig;
 import io.epochsync.consensus.LevelRange;
 import io.epochsync.consensus.RaftHost;
 import io.epochsync.consensus.runtime.Checksums;
@@ -93,6 +94,11 @@ public final class ClusterState {
   /** Returns the base URLs of the nodes that were not removed. Any thread may call this method. */
   public List<String> getClientUrls() {
     return clientUrls;
+  }
+
+  /** Returns {@code config} for the number of nodes that were not removed. */
+  public ControlConfig scaleConfig(ControlConfig config) {
+    return config.scaleToCluster(clientUrls.size());
   }
 
   /** A cluster that release 0.1.0 created has no record, and all its nodes upgrade at once. */
@@ -202,9 +208,11 @@ public final class ClusterState {
 
   /** Adds {@code records}, each with the next version. */
   public void appendRecords(List<StateRecord> records) {
+    long oldVersion = version;
     for (StateRecord record : records) {
       putRecord(version + 1, record);
     }
+    updateClientUrls(oldVersion);
   }
 
   /** Returns what a copy at {@code knownVersion} lacks. */
@@ -229,7 +237,18 @@ public final class ClusterState {
         putRecord(change.getKey(), change.getValue());
       }
     }
+    updateClientUrls(oldVersion);
     return version != oldVersion;
+  }
+
+  private void updateClientUrls(long oldVersion) {
+    if (topologyVersion > oldVersion) {
+      clientUrls =
+          nodes.values().stream()
+              .filter(node -> node.mode() != ClusterStatus.NodeMode.REMOVED)
+              .map(node -> node.descriptor().clientUrl())
+              .toList();
+    }
   }
 
   private static int hashRecord(StateRecord record) {
@@ -263,11 +282,7 @@ public final class ClusterState {
       case SupportedLevelsRecord(int node, LevelRange levels) -> levelsByNode.put(node, levels);
       case NodeRecord node -> {
         nodes.put(node.getId(), node);
-        clientUrls =
-            nodes.values().stream()
-                .filter(member -> member.mode() != ClusterStatus.NodeMode.REMOVED)
-                .map(member -> member.descriptor().clientUrl())
-                .toList();
+
         topologyVersion = version;
       }
       case Placement placement -> {

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class CapacityCache {
   private static final long POLL_TIMEOUT_MILLIS = 2 * ShortageGuard.INTERVAL_MILLIS;
-  private static final long MAX_AGE_MILLIS = 4 * ShortageGuard.INTERVAL_MILLIS;
+  private static final int MAX_AGE_HEARTBEATS = 4;
 
   /** Longer than a client waits before it repeats a refused push. */
   private static final long POLL_DURATION_MILLIS = 60_000;
@@ -41,6 +41,7 @@ final class CapacityCache {
   private final Map<Integer, Long> pollEndMillisByNode = new TreeMap<>();
 
   private long reportExpiryMillis = Long.MIN_VALUE;
+  private long nextPollMillis = Long.MIN_VALUE;
 
   /** What is known about a node's present state. */
   enum Status {
@@ -72,7 +73,7 @@ final class CapacityCache {
   }
 
   void applyReports(List<NodeCapacity.Report> changes) {
-    reportExpiryMillis = loop.getMonotonicMillis() + MAX_AGE_MILLIS;
+    reportExpiryMillis = computeExpiryMillis();
     for (NodeCapacity.Report report : changes) {
       Entry entry = getEntry(report.node());
       entry.reportedCapacity = report.capacity();
@@ -103,9 +104,13 @@ final class CapacityCache {
     return nowMillis < entry.pollExpiryMillis ? entry.pollStatus : Status.UNKNOWN;
   }
 
-  /** Call it periodically. */
+  /** Call it periodically. The polls replace heartbeats, and are no more frequent. */
   void pollNodes() {
     long nowMillis = loop.getMonotonicMillis();
+    if (nowMillis < nextPollMillis) {
+      return;
+    }
+    nextPollMillis = nowMillis + view.getHeartbeatMillis() - ShortageGuard.INTERVAL_MILLIS / 2;
     pollEndMillisByNode
         .entrySet()
         .removeIf(poll -> poll.getValue() < nowMillis || isReported(poll.getKey()));
@@ -142,7 +147,11 @@ final class CapacityCache {
   private void finishPoll(Entry entry, Status status) {
     entry.isPolling = false;
     entry.pollStatus = status;
-    entry.pollExpiryMillis = loop.getMonotonicMillis() + MAX_AGE_MILLIS;
+    entry.pollExpiryMillis = computeExpiryMillis();
+  }
+
+  private long computeExpiryMillis() {
+    return loop.getMonotonicMillis() + MAX_AGE_HEARTBEATS * view.getHeartbeatMillis();
   }
 
   private Entry getEntry(int node) {

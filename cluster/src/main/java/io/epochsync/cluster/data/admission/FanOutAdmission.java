@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FanOutAdmission {
   /** A reservation outlasts its copies until the reported space includes them. */
-  private static final long RELEASE_DELAY_MILLIS = 5 * ShortageGuard.INTERVAL_MILLIS;
+  private static final int RELEASE_DELAY_HEARTBEATS = 5;
 
   /** What may be reserved on a node whose space can be outdated, until it has been polled. */
   private static final long MAX_UNVERIFIED_BYTES = 1 << 20;
@@ -84,7 +84,7 @@ public final class FanOutAdmission {
       Futures.onComplete(
           loop,
           delivery,
-          _ -> loop.schedule(RELEASE_DELAY_MILLIS, this::release),
+          _ -> loop.schedule(RELEASE_DELAY_HEARTBEATS * view.getHeartbeatMillis(), this::release),
           _ -> loop.schedule(RELEASE_DELAY_AFTER_FAILURE_MILLIS, this::release));
     }
   }

@@ -55,7 +55,11 @@ public final class SuspensionFence {
     this.replicas = replicas;
   }
 
-  /** Fails if {@code user} is suspended. Needs no message if an open gate has cached the user. */
+  /**
+   * Fails if {@code user} is suspended. Needs no message if an open gate has cached the user. A
+   * leader renews its lease instead of asking the directory, which would get the calls of all
+   * nodes.
+   */
   public CompletableFuture<Void> authorizeUser(String user) {
     if (!view.getHistory().equals(cachedHistory)) {
       // A restore writes suspensions without a fence.
@@ -73,7 +77,15 @@ public final class SuspensionFence {
     CompletableFuture<Void> authorization = new CompletableFuture<>();
     EventLoop.Timer fallback =
         loop.schedule(LOOKUP_SILENCE_MILLIS, () -> reopenGates(user, authorization));
-    Futures.forwardResult(loop, lookUpUser(user, gates), authorization);
+    Futures.onComplete(
+        loop,
+        reopenLeaderGate(user),
+        isAuthorized ->
+            Futures.forwardResult(
+                loop,
+                isAuthorized ? CompletableFuture.allOf() : lookUpUser(user, gates),
+                authorization),
+        loop::halt);
     return authorization.whenComplete((_, _) -> fallback.cancel());
   }
 
@@ -127,6 +139,22 @@ public final class SuspensionFence {
 
   private static boolean isAuthorizedBy(SendGate gate, String user) {
     return gate.administrators.isAuthorized(user) && gate.isOpen();
+  }
+
+  /** Returns whether a new lease of a local leader has authorized {@code user} in time. */
+  private CompletableFuture<Boolean> reopenLeaderGate(String user) {
+    for (PartitionReplica replica : replicas.values()) {
+      if (replica.isServingLeader() && replica.gate.administrators.isAuthorized(user)) {
+        CompletableFuture<Boolean> result =
+            Futures.completeAfter(loop, LOOKUP_SILENCE_MILLIS, false);
+        replica
+            .leases
+            .acquire()
+            .whenComplete((_, _) -> result.complete(isAuthorizedBy(replica.gate, user)));
+        return result;
+      }
+    }
+    return CompletableFuture.completedFuture(false);
   }
 
   /** A new lease makes a gate's cache current again, without the directory of {@code user}. */

@@ -19,10 +19,10 @@ import java.util.Map;
  */
 final class LeaderHints {
   /** Longer than the controller needs to report the successors of a failed node. */
-  private static final long FAILURE_RETENTION_MILLIS = 5_000;
+  private static final int FAILURE_RETENTION_HEARTBEATS = 10;
 
   /** After this time, the controller's table in the view is at least as current as a hint. */
-  private static final long HINT_LIFETIME_MILLIS = 1_500;
+  private static final int HINT_LIFETIME_HEARTBEATS = 3;
 
   private static final long PROBE_INTERVAL_MILLIS = 500;
 
@@ -48,7 +48,8 @@ final class LeaderHints {
 
   /** Returns {@link RaftGroup#NO_LEADER} without a current hint. */
   int getLeader(int partition) {
-    return loop.getMonotonicMillis() - responseMillis[partition] < HINT_LIFETIME_MILLIS
+    return loop.getMonotonicMillis() - responseMillis[partition]
+            < HINT_LIFETIME_HEARTBEATS * view.getHeartbeatMillis()
         ? leaders[partition]
         : RaftGroup.NO_LEADER;
   }
@@ -68,7 +69,8 @@ final class LeaderHints {
     if (failureMillisByNode.isEmpty()) {
       return view.getDegradedPeers();
     }
-    long expiryMillis = loop.getMonotonicMillis() - FAILURE_RETENTION_MILLIS;
+    long expiryMillis =
+        loop.getMonotonicMillis() - FAILURE_RETENTION_HEARTBEATS * view.getHeartbeatMillis();
     failureMillisByNode.values().removeIf(failureMillis -> failureMillis < expiryMillis);
     return Lists.union(List.copyOf(failureMillisByNode.keySet()), view.getDegradedPeers());
   }
