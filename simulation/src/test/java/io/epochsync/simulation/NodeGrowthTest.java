@@ -60,7 +60,7 @@ final class NodeGrowthTest {
     Costs large = new Measurement(LARGE_NODE_COUNT, PARTITIONS_PER_NODE).measureCosts();
 
     String description = small + ", " + large;
-    System.out.println(description);
+
     assertThat(large.idle.framesPerNode).as(description).isLessThan(MAX_IDLE_FRAMES_PER_NODE);
     assertThat(large.idle.framesOfBusiestNode)
         .as(description)

@@ -6,24 +6,32 @@ import io.epochsync.bench.report.NodeUsage;
 import io.epochsync.bench.workload.Workload;
 import io.epochsync.client.wire.Problem;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
 
 /** A cluster that something else started. Its usage comes from {@code /metrics}. */
 public final class RemoteCluster implements TargetCluster, AutoCloseable {
   private static final int CONCURRENT_CHECK_COUNT = 32;
-  private static final int CHECK_ATTEMPT_COUNT = 3;
+  private static final long RETRY_MILLIS = 1_000;
+  private static final Duration START_TIMEOUT = Duration.ofSeconds(60);
+
+  /** Some machines of a large cluster are always down. */
+  private static final int NODES_PER_ABSENT_NODE = 100;
 
   private final List<String> urls;
   private final @Nullable Path authorityFile;
   private final MetricsClient client;
 
-  /** Connects to {@code urls}, and fails unless every node answers. */
-  public RemoteCluster(List<String> urls, @Nullable Path authorityFile) throws IOException {
+  /** Connects to {@code urls}, and fails unless 99% of the nodes answer within a minute. */
+  public RemoteCluster(List<String> urls, @Nullable Path authorityFile)
+      throws IOException, InterruptedException {
     for (String url : urls) {
       if (!url.matches("https?://[^/?#]+") || URI.create(url).getHost() == null) {
         throw new IllegalArgumentException("URL is '" + url + "', expected http(s)://HOST[:PORT]");
@@ -32,23 +40,34 @@ public final class RemoteCluster implements TargetCluster, AutoCloseable {
     this.urls = List.copyOf(urls);
     this.authorityFile = authorityFile;
     client = new MetricsClient(authorityFile);
-    try {
-      Tasks.runAll(urls, CONCURRENT_CHECK_COUNT, this::requireResponse);
-    } catch (UncheckedIOException error) {
-      close();
-      throw error.getCause();
+    long startNanos = System.nanoTime();
+    for (SortedMap<String, Problem> problems = checkNodes(urls);
+        problems.size() > urls.size() / NODES_PER_ABSENT_NODE;
+        problems = checkNodes(problems.keySet())) {
+      // If no node answers, the URLs or the authority are probably wrong.
+      if (problems.size() == urls.size()
+          || System.nanoTime() - startNanos > START_TIMEOUT.toNanos()) {
+        close();
+        throw new IOException(
+            "cannot reach " + problems.firstKey() + ": " + problems.firstEntry().getValue());
+      }
+      Thread.sleep(RETRY_MILLIS);
     }
   }
 
-  private void requireResponse(String url) {
-    Problem problem = null;
-    for (int attempt = 0; attempt < CHECK_ATTEMPT_COUNT; attempt++) {
-      problem = client.fetchPath(url, "/health/live").problem();
-      if (problem == null) {
-        return;
-      }
-    }
-    throw new UncheckedIOException(new IOException("cannot reach " + url + ": " + problem));
+  /** Returns the problem of each of {@code nodeUrls} that does not answer. */
+  private SortedMap<String, Problem> checkNodes(Collection<String> nodeUrls) {
+    SortedMap<String, Problem> problems = new ConcurrentSkipListMap<>();
+    Tasks.runAll(
+        nodeUrls,
+        CONCURRENT_CHECK_COUNT,
+        url -> {
+          Problem problem = client.fetchPath(url, "/health/live").problem();
+          if (problem != null) {
+            problems.put(url, problem);
+          }
+        });
+    return problems;
   }
 
   @Override

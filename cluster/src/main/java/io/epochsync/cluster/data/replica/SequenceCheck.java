@@ -14,14 +14,16 @@ import io.epochsync.consensus.runtime.Retrier;
 import io.epochsync.core.command.Command;
 import io.epochsync.core.message.Outbox;
 import io.epochsync.core.message.UncheckedPeers;
+import java.util.ArrayDeque;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,6 +71,9 @@ public final class SequenceCheck {
   /** The unchecked peers that are called until they answer. */
   private final BitSet requiredPeers = new BitSet();
 
+  /** The required peers that are called next, grouped by their nodes. */
+  private final Queue<Integer> queuedPeers = new ArrayDeque<>();
+
   private final BitSet callingPeers = new BitSet();
   private final BitSet inconsistentPeers = new BitSet();
 
@@ -82,7 +87,6 @@ public final class SequenceCheck {
   private final BitSet unrecordedPeers = new BitSet();
 
   private boolean isRecording;
-  private int lastCalledPeer;
 
   /** Of all peers in this term, so that one peer's answer does not shorten another's delay. */
   private int failureCount;
@@ -111,7 +115,7 @@ public final class SequenceCheck {
     retrier =
         new Retrier(loop, Backoff.DELIVERY, "The sequence check of partition " + replica.partition);
     waitEndMillis = replica.getGroup().getRecoveryMillis() + MAX_WAIT_MILLIS;
-    lastCalledPeer = replica.partition;
+
     uncheckedPeers.set(0, view.getPartitionCount());
     uncheckedPeers.clear(replica.partition);
     uncheckedPeers.stream()
@@ -187,23 +191,29 @@ public final class SequenceCheck {
   }
 
   private void callPeers() {
-    while (!isClosed && callingPeers.cardinality() <= MAX_CALLS_IN_FLIGHT / 2) {
-      BitSet candidates = (BitSet) requiredPeers.clone();
-      candidates.andNot(callingPeers);
-      if (candidates.isEmpty()) {
+    if (callingPeers.cardinality() > MAX_CALLS_IN_FLIGHT / 2) {
+      return;
+    }
+    while (!isClosed && callingPeers.cardinality() < MAX_CALLS_IN_FLIGHT) {
+      if (queuedPeers.isEmpty()) {
+        queueRequiredPeers();
+      }
+      if (queuedPeers.isEmpty()) {
         return;
       }
-      int next = candidates.nextSetBit(lastCalledPeer + 1);
-      lastCalledPeer = next < 0 ? candidates.nextSetBit(0) : next;
-      int node = guessLeader(lastCalledPeer);
-      IntStream.concat(IntStream.of(lastCalledPeer), candidates.stream())
-          .filter(peer -> guessLeader(peer) == node)
-          .distinct()
-          .limit(MAX_CALLS_IN_FLIGHT - callingPeers.cardinality())
-          .boxed()
-          .toList()
-          .forEach(this::prioritizePeer);
+      prioritizePeer(queuedPeers.remove());
     }
+  }
+
+  /** Each node starts with the next one, so two nodes rarely call each other at the same time. */
+  private void queueRequiredPeers() {
+    requiredPeers.stream()
+        .filter(peer -> !callingPeers.get(peer))
+        .boxed()
+        .sorted(
+            Comparator.comparingLong(
+                peer -> Integer.toUnsignedLong(guessLeader(peer) - view.getLocalNode())))
+        .forEach(queuedPeers::add);
   }
 
   private int guessLeader(int peer) {

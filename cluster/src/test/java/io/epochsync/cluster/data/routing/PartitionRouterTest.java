@@ -70,6 +70,8 @@ final class PartitionRouterTest {
             Map.of(
                 "getPartitionCount",
                 1,
+                "getHeartbeatMillis",
+                500L,
                 "getLocalNode",
                 0,
                 "getDegradedPeers",
