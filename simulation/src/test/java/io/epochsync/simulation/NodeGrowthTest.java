@@ -14,13 +14,16 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestReporter;
 
 /**
  * Counts the frames and bytes of a cluster's formation, of its idle time, of reassignments, of a
- * restart and of the loss of ten nodes. {@code -Dgrowth.nodeCount} sets the size of the larger one.
+ * restart and of the loss of ten nodes. {@code -Dgrowth.baseNodeCount} and {@code
+ * -Dgrowth.nodeCount} set the two sizes. They must be multiples of 3, or a node has up to eight
+ * peers instead of four.
  */
 final class NodeGrowthTest {
-  private static final int SMALL_NODE_COUNT = 30;
+  private static final int SMALL_NODE_COUNT = Integer.getInteger("growth.baseNodeCount", 30);
   private static final int LARGE_NODE_COUNT = Integer.getInteger("growth.nodeCount", 90);
   private static final double MAX_GROWTH = 1.2;
   private static final int REASSIGNMENT_COUNT = 40;
@@ -55,11 +58,12 @@ final class NodeGrowthTest {
       Traffic loss) {}
 
   @Test
-  void costsDoNotGrowWithTheCluster() {
+  void costsDoNotGrowWithTheCluster(TestReporter reporter) {
     Costs small = new Measurement(SMALL_NODE_COUNT, PARTITIONS_PER_NODE).measureCosts();
     Costs large = new Measurement(LARGE_NODE_COUNT, PARTITIONS_PER_NODE).measureCosts();
 
     String description = small + ", " + large;
+    reporter.publishEntry(description);
 
     assertThat(large.idle.framesPerNode).as(description).isLessThan(MAX_IDLE_FRAMES_PER_NODE);
     assertThat(large.idle.framesOfBusiestNode)
