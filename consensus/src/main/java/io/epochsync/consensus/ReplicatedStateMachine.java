@@ -8,6 +8,12 @@ import org.jspecify.annotations.Nullable;
  * exception from {@link #applyEntry} stops the replica.
  */
 public interface ReplicatedStateMachine {
+  /**
+   * The result of {@link #applyEntry} after a part of the entry. The applied index is unchanged,
+   * and a later task prefetches and applies the same entry again.
+   */
+  Object UNFINISHED = new Object();
+
   /** When committed entries are applied. It affects only timing, because reads await an index. */
   enum ApplyUrgency {
     /** At once, because a write may wait for them. */

@@ -21,6 +21,8 @@ final class BackgroundThreads {
   /** Their jobs take seconds in native code, so only the kernel can make them yield. */
   private final ExecutorService maintenance;
 
+  private final ExecutorService awaitedMaintenance;
+
   private final ExecutorService logWriter =
       Executors.newSingleThreadExecutor(createFactory("log-write", Thread.NORM_PRIORITY));
   private final ExecutorService logReader =
@@ -32,11 +34,15 @@ final class BackgroundThreads {
         Executors.newFixedThreadPool(
             SPARE_MAINTENANCE_THREADS + shardCount,
             createFactory("maintenance", Thread.MIN_PRIORITY));
+    awaitedMaintenance =
+        Executors.newFixedThreadPool(
+            SPARE_MAINTENANCE_THREADS + shardCount, createFactory("awaited", Thread.NORM_PRIORITY));
   }
 
   void execute(Priority priority, Runnable job) {
     switch (priority) {
       case MAINTENANCE -> maintenance.execute(job);
+      case AWAITED_MAINTENANCE -> awaitedMaintenance.execute(job);
       case LOG_WRITE -> logWriter.execute(job);
       case LOG_READ -> logReader.execute(job);
       default -> workers.execute(priority.workClass, job);
@@ -46,7 +52,7 @@ final class BackgroundThreads {
   /** Waits for running jobs without interrupting them, because that would close their files. */
   void close(Duration timeout) throws InterruptedException {
     workers.close(timeout);
-    for (ExecutorService pool : List.of(maintenance, logWriter, logReader)) {
+    for (ExecutorService pool : List.of(maintenance, awaitedMaintenance, logWriter, logReader)) {
       pool.shutdown();
       pool.awaitTermination(timeout.toMillis(), TimeUnit.MILLISECONDS);
     }

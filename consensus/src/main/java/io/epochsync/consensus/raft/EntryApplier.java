@@ -182,7 +182,10 @@ final class EntryApplier {
       }
       Entry entry = loadedEntries.remove();
       bytes += Entry.HEADER_BYTES + entry.payload().length;
-      applyEntry(entry);
+      if (!applyEntry(entry)) {
+        loadedEntries.addFirst(entry);
+        break;
+      }
     }
     isBusy = false;
     scheduleTurn();
@@ -214,17 +217,22 @@ final class EntryApplier {
     return entry.kind() == Entry.Kind.CONFIGURATION ? EMPTY_PAYLOAD : entry.payload();
   }
 
-  private void applyEntry(Entry entry) {
+  /** Returns false if a part of {@code entry} remains. */
+  private boolean applyEntry(Entry entry) {
     long index = appliedIndex + 1;
     Object result;
     try {
       result = stateMachine.applyEntry(index, getPayload(entry));
     } catch (RuntimeException e) {
       listener.onApplyFailure("the state machine failed to apply entry " + index, e);
-      return;
+      return true;
+    }
+    if (ReplicatedStateMachine.UNFINISHED.equals(result)) {
+      return false;
     }
     appliedIndex = index;
     listener.onApplied(index, result);
+    return true;
   }
 
   /** Searches the unapplied proposals after {@code previousIndex}, up to {@code maxIndex}. */

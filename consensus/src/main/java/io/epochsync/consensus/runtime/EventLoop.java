@@ -25,6 +25,8 @@ public interface EventLoop {
     BACKGROUND(WorkClass.BACKGROUND),
     /** Checkpoints, snapshot transfers and erasure. They can block, and have their own threads. */
     MAINTENANCE(WorkClass.BULK_PUSH),
+    /** As {@link #MAINTENANCE}, without its niceness, because a request or an entry waits. */
+    AWAITED_MAINTENANCE(WorkClass.BULK_PUSH),
     /** Writes and syncs of the write-ahead log, which has its own thread. */
     LOG_WRITE(WorkClass.CONSENSUS),
     /** Reads and deletions of the write-ahead log, which have their own thread. */

@@ -177,21 +177,31 @@ public final class WorkerPool implements Workers {
     private ClassQueues.@Nullable Selection job;
 
     void runJobs() {
-      for (ClassQueues.Selection next = awaitJob(); next != null; next = awaitJob()) {
-        long startNanos = System.nanoTime();
-        long startCpuNanos = readCpuNanos(next);
-        try {
-          next.task().run();
-        } catch (RuntimeException | Error e) {
-          LOGGER.error("A job of the class {} failed.", next.workClass(), e);
-        }
-        long cpuNanos = readCpuNanos(next) - startCpuNanos;
-        synchronized (WorkerPool.this) {
-          queues.chargeTask(next, startNanos, cpuNanos);
-          runningCounts[next.workClass().ordinal()]--;
-          job = null;
-        }
+      for (boolean isOpen = true; isOpen; ) {
+        isOpen = runNextJob();
       }
+    }
+
+    /** The job is local to this method, so that an idle thread retains none of its data. */
+    private boolean runNextJob() {
+      ClassQueues.Selection next = awaitJob();
+      if (next == null) {
+        return false;
+      }
+      long startNanos = System.nanoTime();
+      long startCpuNanos = readCpuNanos(next);
+      try {
+        next.task().run();
+      } catch (RuntimeException | Error e) {
+        LOGGER.error("A job of the class {} failed.", next.workClass(), e);
+      }
+      long cpuNanos = readCpuNanos(next) - startCpuNanos;
+      synchronized (WorkerPool.this) {
+        queues.chargeTask(next, startNanos, cpuNanos);
+        runningCounts[next.workClass().ordinal()]--;
+        job = null;
+      }
+      return true;
     }
 
     private static long readCpuNanos(ClassQueues.Selection job) {

@@ -74,6 +74,8 @@ public final class SimulatedEventLoop implements EventLoop {
       jobQueues.put(
           priority, new JobQueue(priority == Priority.LOG_WRITE || priority == Priority.LOG_READ));
     }
+    // The two differ only in niceness, which is not simulated.
+    jobQueues.put(Priority.AWAITED_MAINTENANCE, jobQueues.get(Priority.MAINTENANCE));
   }
 
   @Override

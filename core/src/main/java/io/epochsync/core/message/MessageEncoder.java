@@ -22,6 +22,11 @@ public final class MessageEncoder {
 
   private @Nullable SharedTail lastTail;
 
+  /** Returns about the memory that each message needs for itself to carry {@code byteCount}. */
+  public static long countUnsharedBytes(long byteCount) {
+    return byteCount < MIN_BYTES_TO_SHARE ? byteCount + HEAD_BYTES / 4 : HEAD_BYTES;
+  }
+
   public EncodedMessage encodeMessage(Message message) {
     ByteWriter writer = ENCODING.acquireWriter(MIN_SCRATCH_BYTES);
     Message.CODEC.write(message, writer);

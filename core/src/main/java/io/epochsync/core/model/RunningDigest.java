@@ -32,6 +32,11 @@ public final class RunningDigest {
     finishEntry(index);
   }
 
+  /** Makes the values after the entries so far unknown. */
+  public void clearHistory() {
+    firstIndex = lastIndex + 1;
+  }
+
   /** Records the value after entry {@code index}, which must follow the previous entry. */
   public void finishEntry(long index) {
     lastIndex = index;

@@ -42,7 +42,7 @@ record CommandPrefetcher(
       case Command.EncodedPush push -> prefetchPush(push);
       case Command.DecidedPush decided -> prefetchPush(decided.encode());
       case Command.Review review -> prefetchPatient(review.team(), review.patient());
-      case Command.DecidedReview decided -> prefetchReview(decided);
+      case Command.DecidedReview decided -> prefetchReview(decided, false);
       case Command.DecidedDelivery decided -> prefetchCommand(decided.deliver());
       case Command.ResolveHeld resolve ->
           prefetchHome(
@@ -105,13 +105,22 @@ record CommandPrefetcher(
     }
   }
 
-  private void prefetchReview(Command.DecidedReview decided) {
+  /** If {@code isDivisible}, it loads only the writes of the next part. */
+  void prefetchReview(Command.DecidedReview decided, boolean isDivisible) {
     Command.Review review = decided.review();
-    List<String> keys = StoredReleases.listKeys(decided.steps());
-    if (keys.isEmpty()) {
-      prefetchCommand(review);
-    } else {
-      prefetchHome(review.team(), review.patient(), image -> image.readHeldMutations(keys));
+    PatientCopy home = prefetchPatient(review.team(), review.patient());
+    if (home != null
+        && home.getRole() != PatientCopy.Role.MIRROR
+        && StoredReleases.readsHeldWrites(decided)) {
+      partition.store.attempt(
+          prefetch,
+          () ->
+              home.getImage()
+                  .readHeldMutations(
+                      StoredReleases.listKeys(
+                          isDivisible
+                              ? partition.partialReview.selectSteps(home, decided)
+                              : decided.steps())));
     }
   }
 

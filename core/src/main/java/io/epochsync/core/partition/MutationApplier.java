@@ -6,6 +6,8 @@ import io.epochsync.core.command.Command;
 import io.epochsync.core.command.CommandResult;
 import io.epochsync.core.command.DecidedWrites;
 import io.epochsync.core.command.Decision;
+import io.epochsync.core.command.LogEntry;
+import io.epochsync.core.command.ReviewStep;
 import io.epochsync.core.command.WriteOutcome;
 import io.epochsync.core.cursor.Cursor;
 import io.epochsync.core.message.Outbox;
@@ -22,6 +24,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -129,22 +132,65 @@ final class MutationApplier {
     return createResult(outcomes);
   }
 
-  /** Without a {@code decided} form that holds, all keys of {@code review} are rerouted. */
-  CommandResult applyReview(
-      Command.Review review, Command.@Nullable DecidedReview decided, long timeMillis) {
-    ReviewApplier applier =
-        prepareReview(review.team(), review.patient(), review.actor(), timeMillis);
-    if (applier == null
-        || decided == null
-        || !decided.precondition().confirmState(applier.copy())
-        || decided.assignmentEpoch() != applier.copy().getAssignment().epoch()) {
-      return createResult(Collections.nCopies(review.keys().size(), REROUTE));
+  /** Returns the result of a {@code review} without a decision that holds. */
+  CommandResult rerouteReview(Command.Review review) {
+    return createResult(Collections.nCopies(review.keys().size(), REROUTE));
+  }
+
+  /**
+   * Applies the remaining steps of {@code decided}, or only their next part if it {@code
+   * isDivisible}. Returns null if steps remain.
+   */
+  @Nullable CommandResult applyReview(
+      Command.DecidedReview decided, long timeMillis, boolean isDivisible) {
+    Command.Review review = decided.review();
+    PartialReview.Progress progress = partition.partialReview.getProgress();
+    if (progress == null) {
+      PatientCopy home = partition.findCopy(review.team(), review.patient());
+      if (home == null
+          || !prepareWrite(home)
+          || !decided.precondition().confirmState(home)
+          || decided.assignmentEpoch() != home.getAssignment().epoch()) {
+        return rerouteReview(review);
+      }
+      if (decided.steps().isEmpty()) {
+        return createResult(decided.outcomes());
+      }
+      home.cancelDecisions();
+      progress = new PartialReview.Progress(decided, timeMillis, 0, home.getVersion());
     }
-    if (!decided.steps().isEmpty()) {
-      applier.copy().cancelDecisions();
-      applier.applySteps(decided.steps(), decided.held());
+    Team team = Objects.requireNonNull(partition.findTeam(review.team()));
+    PatientCopy home = Objects.requireNonNull(team.findCopy(review.patient()));
+    ReviewApplier applier = new ReviewApplier(partition, team, home, review.actor(), timeMillis);
+    List<ReviewStep> steps =
+        isDivisible ? partition.partialReview.selectSteps(home, decided) : decided.steps();
+    applier.applyPart(steps);
+    int stepCount = progress.stepCount() + steps.size();
+    if (stepCount < decided.steps().size()) {
+      partition.partialReview.setProgress(
+          new PartialReview.Progress(decided, timeMillis, stepCount, progress.startVersion()));
+      dependencies.clear();
+      return null;
     }
+    partition.partialReview.setProgress(null);
+    applier.finishReview(progress.startVersion(), decided.held());
+    home.getMirrors().forEach(mirror -> dependencies.add(partition.getOutbox(mirror.partition())));
     return createResult(decided.outcomes());
+  }
+
+  /**
+   * Completes a partial review unless {@code next} continues it. That is needed only after a loss
+   * of its entry from the log of every replica.
+   */
+  void completeLostReview(@Nullable LogEntry next) {
+    PartialReview.Progress progress = partition.partialReview.getProgress();
+    if (progress != null
+        && (PartialReview.findReview(next) == null
+            || Objects.requireNonNull(next).timeMillis() != progress.timeMillis())) {
+      while (partition.store.isIncomplete()) {
+        applyReview(progress.review(), progress.timeMillis(), true);
+      }
+    }
   }
 
   /** Applies a review that was logged before feature level 3. */

@@ -69,6 +69,7 @@ public final class Partition {
   final ChangeTracker changes = new ChangeTracker();
   final PatientStorage storage;
   final IncomingHandoffs incomingHandoffs = new IncomingHandoffs(this);
+  final PartialReview partialReview;
   final RestoreApplier restoreApplier = new RestoreApplier(this);
   private final OutgoingHandoffs outgoingHandoffs = new OutgoingHandoffs(this);
   private final BuildCache cache;
@@ -114,6 +115,7 @@ public final class Partition {
     store = new CachedStore(rows, caches, changes);
     storage =
         new PatientStorage(store, config.hashes(), config.contentSizes(), this::getAppliedIndex);
+    partialReview = new PartialReview(store, config.maxPartBytes());
     fingerprints = new LogFingerprints(store, config.hashes());
     heldListing = new HeldListing(this);
     exportLog = new ExportLog(changes, config.hashes());
@@ -153,6 +155,7 @@ public final class Partition {
     partition.lastCommandIndex = header.lastCommandIndex();
     partition.lastContentId = header.lastContentId();
     partition.changes.getDigest().restoreValue(header.appliedIndex(), header.digest());
+    partition.partialReview.load(store);
     partition.timeline.load(store);
     partition.clock.load(store);
     partition.fingerprints.load(store);
@@ -387,9 +390,14 @@ public final class Partition {
     storage.discardPendingDecisions();
   }
 
-  /** Adds what applying {@code entry} would miss to {@code prefetch}. */
+  /** Adds what {@link #applyEntry} would miss to {@code prefetch}. */
   public void prefetchEntry(LogEntry entry, Prefetch prefetch) {
     CommandPrefetcher prefetcher = new CommandPrefetcher(this, prefetch, entry.featureLevel());
+    Command.DecidedReview review = PartialReview.findReview(entry);
+    if (review != null) {
+      prefetcher.prefetchReview(review, true);
+      return;
+    }
     for (Command command : entry.commands()) {
       prefetcher.prefetchCommand(command);
     }
@@ -400,31 +408,50 @@ public final class Partition {
 
   /**
    * Applies the entry after the applied index, and returns one result for each command. A null
-   * {@code entry} is one of the consensus layer.
+   * {@code entry} is one of the consensus layer. Of a large review, it applies only the next part,
+   * and returns null until the last; see {@link PartialReview}.
    */
-  public List<CommandResult> applyEntry(long index, @Nullable LogEntry entry) {
+  public @Nullable List<CommandResult> applyEntry(long index, @Nullable LogEntry entry) {
     Invariants.checkEqual(appliedIndex + 1, index, "entry index", config);
     appliedIndex = index;
+    if (store.isIncomplete()) {
+      featureLevel = highestFeatureLevel;
+      mutationApplier.completeLostReview(entry);
+    }
     List<CommandResult> results = entry == null ? List.of() : applyCommands(entry);
+    if (results == null) {
+      appliedIndex--;
+      return null;
+    }
     changes.getDigest().finishEntry(index);
     fingerprints.recordEntry(index, entry);
     return results;
   }
 
-  private List<CommandResult> applyCommands(LogEntry entry) {
+  private @Nullable List<CommandResult> applyCommands(LogEntry entry) {
     featureLevel = entry.featureLevel();
     if (highestFeatureLevel == FeatureLevel.INITIAL && featureLevel > FeatureLevel.INITIAL) {
       OutcomeDigest.startDigest(changes.getDigest(), appliedIndex - 1, teams.values());
     }
     highestFeatureLevel = Math.max(highestFeatureLevel, featureLevel);
-    directory.getCallLedger().advanceClock(entry.timeMillis());
     exportLog.setClock(entry.timeMillis());
-    if (featureLevel >= FeatureLevel.ATOMIC_CALLS) {
-      clock.recordEntry(appliedIndex, entry.timeMillis());
+    if (!store.isIncomplete()) {
+      directory.getCallLedger().advanceClock(entry.timeMillis());
+      if (featureLevel >= FeatureLevel.ATOMIC_CALLS) {
+        clock.recordEntry(appliedIndex, entry.timeMillis());
+      }
     }
     List<CommandResult> results = new ArrayList<>(entry.commands().size());
     for (Command command : entry.commands()) {
-      results.add(applyCommand(command, entry.timeMillis()));
+      CommandResult result =
+          command instanceof Command.DecidedReview review
+              ? mutationApplier.applyReview(
+                  review, entry.timeMillis(), PartialReview.findReview(entry) != null)
+              : applyCommand(command, entry.timeMillis());
+      if (result == null) {
+        return null;
+      }
+      results.add(result);
     }
     messageEncoder.releaseLastMessage();
     lastCommandIndex = appliedIndex;
@@ -598,11 +625,9 @@ public final class Partition {
         return mutationApplier.applyPush(decided.encode(), timeMillis);
       }
       case Command.Review review -> {
-        return mutationApplier.applyReview(review, null, timeMillis);
+        return mutationApplier.rerouteReview(review);
       }
-      case Command.DecidedReview decided -> {
-        return mutationApplier.applyReview(decided.review(), decided, timeMillis);
-      }
+      case Command.DecidedReview _ -> throw new IllegalArgumentException("a review can have parts");
       case Command.ResolveHeld resolve -> {
         return mutationApplier.replayReview(
             resolve.team(),

@@ -24,7 +24,16 @@ public record ReviewApplier(
   /** Applies {@code steps}, after which the home has the totals {@code held}. */
   public void applySteps(List<ReviewStep> steps, HeldTotals held) {
     long previousVersion = copy.getVersion();
+    applyPart(steps);
+    finishReview(previousVersion, held);
+  }
+
+  void applyPart(List<ReviewStep> steps) {
     StoredReleases.expandSteps(copy, steps, actor, this::applyStep);
+  }
+
+  /** Call it after the last step. {@code previousVersion} is the version before the first. */
+  void finishReview(long previousVersion, HeldTotals held) {
     copy.setHeldTotals(held);
     partition.getHeldListing().updateCopy(copy);
     partition.listener.onTeamChanged(team);

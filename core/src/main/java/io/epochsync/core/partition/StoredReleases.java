@@ -20,11 +20,19 @@ public final class StoredReleases {
   /** Up to this size the log has the operations, so that a follower loads nothing. */
   private static final long MAX_LOGGED_BYTES = 4 << 20;
 
+  private static final int MAX_SHARING_STEPS = 16;
+
   private StoredReleases() {}
 
   /** Returns whether applying {@code command} loads held writes that its log entry lacks. */
   public static boolean readsHeldWrites(Command command) {
     return command instanceof Command.DecidedReview decided && !listKeys(decided.steps()).isEmpty();
+  }
+
+  /** Returns whether {@code command} needs an entry of its own, for {@link PartialReview}. */
+  public static boolean needsOwnEntry(Command command) {
+    return command instanceof Command.DecidedReview decided
+        && (decided.steps().size() > MAX_SHARING_STEPS || readsHeldWrites(command));
   }
 
   /** Returns the form in which a leader logs {@code steps}, whose writes are loaded. */
@@ -48,8 +56,7 @@ public final class StoredReleases {
 
   /**
    * Reverses {@link #compactSteps} for a review of {@code actor}, and passes each step to {@code
-   * applier}. It retains no write after its step, because a follower can have a smaller heap than
-   * the leader that accepted the release.
+   * applier}. It retains no write after its step.
    */
   static void expandSteps(
       PatientCopy home, List<ReviewStep> steps, String actor, Consumer<ReviewStep> applier) {
@@ -70,6 +77,15 @@ public final class StoredReleases {
   /** Returns the size of the writes that {@code steps} release. */
   static long countBytes(List<ReviewStep> steps) {
     return steps.stream().mapToLong(StoredReleases::countStepBytes).sum();
+  }
+
+  /** Returns the size of the write that {@code step} releases in {@code home}. It can miss. */
+  static long countWriteBytes(PatientCopy home, ReviewStep step) {
+    HeldMutation held =
+        step instanceof ReviewStep.ReleaseStored
+            ? home.getImage().getLedger().findHeldMutation(step.key())
+            : null;
+    return held == null ? countStepBytes(step) : held.write().byteCount();
   }
 
   private static long countStepBytes(ReviewStep step) {

@@ -23,6 +23,7 @@ public final class CachedStore {
   private @Nullable Prefetch prefetch;
   private long blockingLoadCount;
   private boolean isReplaced;
+  private boolean isIncomplete;
   long changedPageBytes;
 
   /** Unwinds an attempt. */
@@ -67,6 +68,15 @@ public final class CachedStore {
     return isReplaced;
   }
 
+  /** Sets whether the state has only a part of an entry, which no reader may see. */
+  public void setIncomplete(boolean hasPartOfEntry) {
+    isIncomplete = hasPartOfEntry;
+  }
+
+  public boolean isIncomplete() {
+    return isIncomplete;
+  }
+
   /** Returns how often the state thread has read the store. */
   public long getBlockingLoadCount() {
     return blockingLoadCount;
@@ -93,9 +103,9 @@ public final class CachedStore {
     }
   }
 
-  /** Returns the result of {@code lookup}, or null if it misses. */
+  /** Returns the result of {@code lookup}, or null if it misses or {@link #isIncomplete}. */
   public <T> @Nullable T findLoaded(Supplier<? extends @Nullable T> lookup) {
-    return attempt(new Prefetch(), lookup);
+    return isIncomplete ? null : attempt(new Prefetch(), lookup);
   }
 
   /** Returns only after {@code load} has run. */

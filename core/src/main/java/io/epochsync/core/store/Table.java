@@ -114,7 +114,9 @@ public enum Table {
   @Tag(52)
   FINGERPRINT_PAGE,
   @Tag(53)
-  STATE_BUNDLE;
+  STATE_BUNDLE,
+  @Tag(54)
+  PARTIAL_REVIEW;
 
   /** Returns a writer that holds the prefix of this table's keys. */
   public ByteWriter startKey() {

@@ -2,6 +2,7 @@ package io.epochsync.core.partition;
 
 import static io.epochsync.core.testing.TestCluster.NORTH;
 import static io.epochsync.core.testing.TestCluster.NURSE;
+import static io.epochsync.core.testing.TestCluster.SOUTH;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochsync.core.command.Authority;
@@ -56,6 +57,55 @@ final class LargeReviewTest {
     assertThat(follower.getPartition().findCopy("north", "p1").getImage().encodeRecords(keys))
         .isEqualTo(
             Operations.encode(keys.stream().map(key -> Operation.create(key, PHOTO)).toList()));
+  }
+
+  @Test
+  void releaseInPartsIsHiddenAndSurvivesARestartAfterEachPart() {
+    cluster.assignPatient("p1", NORTH, SOUTH);
+    List<String> keys = holdPhotoGroup("a", 7);
+    TestReplica follower = cluster.createReplica(NORTH.partition());
+    long index = follower.getPartition().getAppliedIndex();
+    decideWrites(Action.RELEASE, keys);
+
+    List<Long> versions = new ArrayList<>();
+    while (follower.applyPart() == null) {
+      follower.writeCheckpoint();
+      follower.loadCheckpoint();
+      Partition partial = follower.getPartition();
+      assertThat(partial.getAppliedIndex()).isEqualTo(index);
+      assertThat(partial.findDigest(index)).isNull();
+      assertThat(partial.store.findLoaded(() -> "visible")).isNull();
+      versions.add(partial.findCopy("north", "p1").getVersion());
+    }
+    follower.writeCheckpoint();
+    follower.loadCheckpoint();
+
+    Partition state = follower.getPartition();
+    assertThat(versions).containsExactly(3L, 6L);
+    assertThat(state.store.isIncomplete()).isFalse();
+    assertThat(state.findDigest(index + 1))
+        .isNotNull()
+        .isEqualTo(leader.getPartition().findDigest(index + 1));
+    assertThat(state.findCopy("north", "p1").getHeldTotals().hasWrites(false)).isFalse();
+    assertThat(state.findCopy("north", "p1").getImage().encodeRecords(keys))
+        .isEqualTo(getImage().encodeRecords(keys));
+  }
+
+  @Test
+  void releaseWhoseEntryIsLostAfterItsFirstPartIsCompleted() {
+    List<String> keys = holdPhotoGroup("a", 7);
+    TestReplica follower = cluster.createReplica(NORTH.partition());
+    decideWrites(Action.RELEASE, keys);
+    assertThat(follower.applyPart()).isNull();
+    follower.writeCheckpoint();
+    follower.loadCheckpoint();
+
+    Partition state = follower.getPartition();
+    state.applyEntry(state.getAppliedIndex() + 1, null);
+
+    assertThat(state.store.isIncomplete()).isFalse();
+    assertThat(state.findCopy("north", "p1").getVersion()).isEqualTo(7);
+    assertThat(state.findCopy("north", "p1").listHeldWrites()).isEmpty();
   }
 
   @Test

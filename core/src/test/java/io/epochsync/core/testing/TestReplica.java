@@ -43,6 +43,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One replica of a partition over a given log. It caches every shared build for as long as {@link
@@ -76,10 +77,16 @@ public final class TestReplica implements BuildCache, PartitionListener {
   /** Applies the entries that this replica lacks, and returns the results of the last one. */
   public List<CommandResult> applyLog() {
     List<CommandResult> results = List.of();
-    for (int index = (int) partition.getAppliedIndex(); index < log.size(); index++) {
-      results = partition.applyEntry(index + 1, LogEntry.decode(log.get(index)));
+    while (partition.getAppliedIndex() < log.size()) {
+      results = applyPart();
     }
-    return results;
+    return requireNonNull(results);
+  }
+
+  /** Applies the next entry or its next part. Returns null if further parts remain. */
+  public @Nullable List<CommandResult> applyPart() {
+    long index = partition.getAppliedIndex();
+    return partition.applyEntry(index + 1, LogEntry.decode(log.get((int) index)));
   }
 
   /** Evicts everything that can leave memory, and trims the history of the other views. */
@@ -127,12 +134,17 @@ public final class TestReplica implements BuildCache, PartitionListener {
 
   /** Restarts from the last checkpoint and the log. */
   public void reloadPartition() {
+    loadCheckpoint();
+    applyLog();
+  }
+
+  /** Restarts from the last checkpoint, without applying the log. */
+  public void loadCheckpoint() {
     cache.clear();
     partition =
         Partition.load(
             config, store, new StateCaches(new NativeMemory(1 << 20), 0, 0, 0), this, this);
     partition.store.attachCaches();
-    applyLog();
   }
 
   AccessOutcome findOutcome(long requestId) {

@@ -142,6 +142,10 @@ final class ReplicaObserver {
         (methodName, arguments, result) -> {
           switch (methodName) {
             case "applyEntry" -> {
+              if (ReplicatedStateMachine.UNFINISHED.equals(result)) {
+                checkers.statistics().countEvent("parts of entries");
+                return result;
+              }
               checkers
                   .log()
                   .checkEntry(

@@ -61,6 +61,10 @@ public final class CheckpointBacklog {
     }
   }
 
+  boolean isPaused() {
+    return !waiters.isEmpty();
+  }
+
   /** Records that an entry has added {@code byteCount}, which can be negative. */
   void recordGrowth(long byteCount) {
     headroomBytes -= Math.max(0, byteCount);

@@ -45,6 +45,9 @@ import org.jspecify.annotations.Nullable;
 public final class CommandQueue {
   private static final int MAX_ENTRY_WEIGHT = 256 << 10;
 
+  /** Marks a command that shares its entry with no other. */
+  private static final long OWN_ENTRY_WEIGHT = Integer.MAX_VALUE;
+
   /** Leaves room for the earlier commands of the entry. */
   private static final int MAX_COMMAND_BYTES =
       RaftGroup.MAX_PAYLOAD_BYTES - MAX_ENTRY_WEIGHT - 1024;
@@ -163,7 +166,10 @@ public final class CommandQueue {
             home ->
                 bulkWrites.releases.submitDecision(
                     home.map(copy -> copy.getHeldBytes() + copy.getRecordBytesBound()).orElse(0L),
-                    () -> enqueue(release, deadline, 0)));
+                    () ->
+                        deadline.hasPassed(view.getLocalNode(), loop)
+                            ? failedFuture(CommandDeadline.createFailure())
+                            : enqueue(release, deadline, 0)));
   }
 
   private CompletableFuture<CommandResult> admitCommand(
@@ -303,9 +309,8 @@ public final class CommandQueue {
         new Pending(
             encoded,
             writeLevel,
-            // A large release ends its entry, so that no entry loads the writes of several.
-            StoredReleases.readsHeldWrites(command)
-                ? MAX_ENTRY_WEIGHT
+            StoredReleases.needsOwnEntry(command)
+                ? OWN_ENTRY_WEIGHT
                 : Math.max(encoded.length, bulkWeight),
             deadline,
             reservation,
@@ -375,6 +380,9 @@ public final class CommandQueue {
     long timeMillis = loop.getWallMillis();
     int writeLevel = replica.getWriteLevel();
     for (long weight = 0; weight < MAX_ENTRY_WEIGHT && !queue.isEmpty(); ) {
+      if (!commands.isEmpty() && queue.element().weight == OWN_ENTRY_WEIGHT) {
+        break;
+      }
       Pending pending = queue.remove();
       // A command that was prepared before a level was committed is repeated like a late one.
       if (pending.writeLevel != writeLevel

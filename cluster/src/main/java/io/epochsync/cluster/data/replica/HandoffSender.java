@@ -293,7 +293,7 @@ public final class HandoffSender {
     private CompletableFuture<Void> queueContent(PatientCopy.Role role, long byteCount) {
       boolean isSmall = byteCount <= MAX_SMALL_HANDOFF_BYTES;
       EventLoop.Priority priority =
-          isSmall ? EventLoop.Priority.URGENT : EventLoop.Priority.MAINTENANCE;
+          isSmall ? EventLoop.Priority.URGENT : EventLoop.Priority.AWAITED_MAINTENANCE;
       AdmissionQueue queue = isSmall ? smallHandoffs : largeHandoffs;
       return queue.submit(
           byteCount,

@@ -150,6 +150,7 @@ public final class PartitionReplica implements DataPlane.Replica, PartitionListe
   @Override
   public CompletableFuture<Void> close() {
     isClosed = true;
+    stateMachine.close();
     erasureInvalidator.accept(partition);
     setLeader(false);
     // The replica answers fences until its gate is empty.

@@ -47,6 +47,9 @@ public final class PartitionStateMachine implements ReplicatedStateMachine {
   /** A step updates the index of one patient, so a task takes about half a millisecond. */
   private static final int STATE_STEPS_PER_TASK = 64;
 
+  /** Applied writes count about four times their size, so one part stays within that budget. */
+  private static final int PARTS_PER_CHECKPOINT_BUDGET = 6;
+
   private final EventLoop loop;
   private final ClusterView view;
   private final DataPlaneConfig config;
@@ -83,6 +86,9 @@ public final class PartitionStateMachine implements ReplicatedStateMachine {
   private @Nullable CompletableFuture<Void> releasePermit;
 
   private CompletableFuture<Void> releaseApplied = new CompletableFuture<>();
+
+  /** Completes when the state no longer has a part of an entry. */
+  private CompletableFuture<Void> entryEnd = completedFuture(null);
 
   private byte @Nullable [] decodedPayload;
   private @Nullable LogEntry decodedEntry;
@@ -160,7 +166,8 @@ public final class PartitionStateMachine implements ReplicatedStateMachine {
             view.getPartitionCount(),
             hashes,
             config.contentSizes(),
-            config.getMaxReviewBytes());
+            config.getMaxReviewBytes(),
+            config.checkpointBytes() / PARTS_PER_CHECKPOINT_BUDGET);
     BuildCache cache = builds.createView(replica);
     return store
         .runJob(
@@ -177,6 +184,7 @@ public final class PartitionStateMachine implements ReplicatedStateMachine {
               checkpointCost = appliedCost;
               durableCost = appliedCost;
               replica.appliedIndex.advanceIndex(durableIndex);
+              updateEntryEnd();
             });
   }
 
@@ -272,11 +280,15 @@ public final class PartitionStateMachine implements ReplicatedStateMachine {
       throw failure;
     }
     backlog.recordGrowth(getReleasableBytes() + getUnstoredPageBytes() - previousBytes);
+    entryPrefetch.releaseItems();
+    caches.trimAll();
+    updateEntryEnd();
+    if (results == null) {
+      return UNFINISHED;
+    }
     appliedCost += ENTRY_COST + payload.length / BYTES_PER_COST;
     decodedPayload = null;
     decodedEntry = null;
-    entryPrefetch.releaseItems();
-    caches.trimAll();
     returnReleasePermit();
     replica.appliedIndex.advanceIndex(index);
     replica.inboxWaiters.completeWaiters();
@@ -345,6 +357,26 @@ public final class PartitionStateMachine implements ReplicatedStateMachine {
     return new Sink();
   }
 
+  /** Completes in a task in which the state has only whole entries. */
+  CompletableFuture<Void> awaitWholeEntry() {
+    return entryEnd.isDone()
+        ? entryEnd
+        : entryEnd.thenComposeAsync(_ -> awaitWholeEntry(), loop::execute);
+  }
+
+  /** Fails the operations that wait for the rest of an entry. */
+  void close() {
+    entryEnd.completeExceptionally(new UnavailableException("the replica has stopped"));
+  }
+
+  private void updateEntryEnd() {
+    if (!getState().store.isIncomplete()) {
+      entryEnd.complete(null);
+    } else if (entryEnd.isDone()) {
+      entryEnd = new CompletableFuture<>();
+    }
+  }
+
   /** Removes the current state from the node's caches. */
   void releaseCaches() {
     if (state != null) {
@@ -410,7 +442,11 @@ public final class PartitionStateMachine implements ReplicatedStateMachine {
     CompletableFuture<Void> stateSteps = new CompletableFuture<>();
     runStateSteps(checkpoint, stateSteps);
     return store
-        .runTask(checkpoint::write)
+        .runTask(
+            backlog.isPaused() || bulkLoad.bulkWrites.isPaused()
+                ? EventLoop.Priority.AWAITED_MAINTENANCE
+                : EventLoop.Priority.MAINTENANCE,
+            checkpoint::write)
         .thenCompose(_ -> stateSteps)
         .thenApply(
             _ -> {

@@ -80,16 +80,18 @@ public final class StateLoader {
 
   /**
    * Repeats {@code attempt} until it collects no loads, and then runs {@code continuation} with its
-   * result in the same task.
+   * result in the same task. No attempt sees a part of an entry.
    */
   public <T, R> CompletableFuture<R> runOperation(
       EventLoop.Priority priority,
       Function<Prefetch, @Nullable T> attempt,
       Function<T, CompletableFuture<R>> continuation) {
     Prefetch prefetch = new Prefetch();
-    T value = attempt.apply(prefetch);
-    if (!prefetch.hasLoads()) {
-      return continuation.apply(Objects.requireNonNull(value));
+    if (!replica.getState().store.isIncomplete()) {
+      T value = attempt.apply(prefetch);
+      if (!prefetch.hasLoads()) {
+        return continuation.apply(Objects.requireNonNull(value));
+      }
     }
     CompletableFuture<T> loaded = new CompletableFuture<>();
     LoadAdmission.Ticket ticket = admission.createTicket();
@@ -176,9 +178,14 @@ public final class StateLoader {
       Function<Prefetch, @Nullable T> attempt,
       CompletableFuture<T> result) {
     // A long job must not occupy one of the few threads that short ones need.
+    EventLoop.Priority longJobPriority =
+        priority == EventLoop.Priority.BACKGROUND
+            ? EventLoop.Priority.MAINTENANCE
+            : EventLoop.Priority.AWAITED_MAINTENANCE;
     Futures.onComplete(
         loop,
-        runLoads(priority, EventLoop.Priority.MAINTENANCE, prefetch, ticket)
+        runLoads(priority, longJobPriority, prefetch, ticket)
+            .thenCompose(_ -> replica.getStateMachine().awaitWholeEntry())
             .thenApply(_ -> Optional.ofNullable(attempt.apply(prefetch))),
         value -> {
           if (prefetch.hasLoads()) {

@@ -73,8 +73,13 @@ public final class StoreJobs {
    * repeated, so a missing row always stops the replica.
    */
   public CompletableFuture<Void> runTask(Consumer<Store> task) {
+    return runTask(EventLoop.Priority.MAINTENANCE, task);
+  }
+
+  /** As the other form, with a {@code priority} whose threads may block. */
+  CompletableFuture<Void> runTask(EventLoop.Priority priority, Consumer<Store> task) {
     return runJob(
-            EventLoop.Priority.MAINTENANCE,
+            priority,
             target -> {
               try {
                 task.accept(target);
