@@ -198,6 +198,11 @@ export function isUnauthenticated(error: unknown): boolean {
   return error instanceof ApiError && error.status === 401;
 }
 
+/** Returns whether a node lets other tablets catch up first, and keeps this one's position. */
+export function isQueued(error: unknown): boolean {
+  return error instanceof ApiError && error.code === 'queued';
+}
+
 /** Returns whether repeating the request can succeed. */
 export function isTransient(error: unknown): boolean {
   if (error instanceof ApiError) {

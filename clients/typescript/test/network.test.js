@@ -45,6 +45,27 @@ it('follows one 421 at once, and otherwise backs off with jitter after Retry-Aft
   assert.deepEqual(recordFailure(new ApiError(503, 'unavailable', '', [], 1000)), [1650, 'a']);
 });
 
+it('returns to the node that has queued a request, without a backoff', () => {
+  const route = new Route(new Topology(['a', 'b']), undefined, BACKOFF_POLICY, () => 0.5);
+
+  for (let attempt = 0; attempt < 10; attempt++) {
+    assert.equal(route.selectBaseUrl(), 'a');
+    assert.equal(route.recordFailure(new ApiError(503, 'queued', '', [], 8000)), 8500);
+  }
+});
+
+it('does not fail a sync that is queued for longer than retryTimeoutMillis', async (context) => {
+  const teams = context.mock.fn(DEFAULT_HANDLERS.teams);
+  teams.mock.mockImplementationOnce(() =>
+    Response.json({ code: 'queued' }, { status: 503, headers: { 'Retry-After': '1' } }),
+  );
+  const client = await openClient(context, { teams }, { retryTimeoutMillis: 500 });
+
+  await client.sync();
+
+  assert.equal(teams.mock.callCount(), 2);
+});
+
 for (const [description, headers] of [
   ['seconds', { 'Retry-After': '30' }],
   [

@@ -1,8 +1,11 @@
-import { ApiError, getRetryAfterMillis, isTransient, NetworkError } from '../errors.js';
+import { ApiError, getRetryAfterMillis, isQueued, isTransient, NetworkError } from '../errors.js';
 import type { Topology } from './topology.js';
 
 /** How long a stream stays at a follower after the listed leader has failed or redirected it. */
 const MIN_FOLLOWER_STREAM_MILLIS = 60_000;
+
+/** A node rounds the `Retry-After` of a queued request down to seconds. */
+const QUEUED_JITTER_MILLIS = 1000;
 
 /** The upper bounds of the first delay and of all delays between attempts. */
 export interface BackoffPolicy {
@@ -90,10 +93,17 @@ export class Route {
    * Records that the last request failed. Returns the delay before the next attempt:
    * `Retry-After` plus 50 to 100% of a bound that doubles with each failure. With a `Retry-After`,
    * the jitter is at least half as wide as it, so that refused clients do not return together.
+   * A request that a node has queued returns to that node, at the time that it has named.
    */
   recordFailure(error: unknown): number {
     const replicas = error instanceof ApiError ? error.replicas : [];
     const retryAfterMillis = getRetryAfterMillis(error);
+    if (isQueued(error)) {
+      this.failureCount = 0;
+      this.wasRedirected = false;
+      this.stallStartMillis = undefined;
+      return retryAfterMillis + Math.ceil(QUEUED_JITTER_MILLIS * this.getRandom());
+    }
     if (replicas.length > 0) {
       this.replicas = replicas;
     }

@@ -1,5 +1,5 @@
 import { abortWithReason, throwIfAborted } from '../abort.js';
-import { ApiError, getRetryAfterMillis, isTransient, QuotaError } from '../errors.js';
+import { ApiError, getRetryAfterMillis, isQueued, isTransient, QuotaError } from '../errors.js';
 import type { Attempt, AttemptOutcome } from './attempt.js';
 import { Route } from './route.js';
 import type { SyncContext } from './sync-context.js';
@@ -121,6 +121,7 @@ export class TaskRunner {
         }
         if (
           !this.retriesForever &&
+          !isQueued(error) &&
           (!isTransient(error) ||
             route.getMillisWithoutProgress() + getRetryAfterMillis(error) >=
               config.retryTimeoutMillis)

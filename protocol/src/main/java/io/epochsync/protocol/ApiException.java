@@ -36,6 +36,12 @@ public final class ApiException extends RuntimeException {
     return new ApiException(ErrorCode.OVERLOADED, detail, Collections.emptyList(), (int) seconds);
   }
 
+  /** Returns the refusal of a device whose turn comes in about {@code retryAfterMillis}. */
+  public static ApiException createQueued(String detail, long retryAfterMillis) {
+    int seconds = (int) Math.max(1, retryAfterMillis / 1000);
+    return new ApiException(ErrorCode.QUEUED, detail, Collections.emptyList(), seconds);
+  }
+
   /** Returns the {@code Retry-After} of a response with status 503. */
   public int getRetryAfterSeconds() {
     return retryAfterSeconds;

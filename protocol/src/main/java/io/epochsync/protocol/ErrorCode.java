@@ -39,7 +39,9 @@ public enum ErrorCode implements WireName {
   /** A legal hold blocks the purge. Repeat it with a new key after the release of the hold. */
   LEGAL_HOLD(409),
   /** The record exists, but its author has not uploaded the chunk yet. Ask again later. */
-  ATTACHMENT_PENDING(409);
+  ATTACHMENT_PENDING(409),
+  /** Other tablets catch up first. Repeat the request at this node after {@code Retry-After}. */
+  QUEUED(503);
 
   private final int httpStatus;
 

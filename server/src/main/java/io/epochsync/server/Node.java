@@ -23,7 +23,6 @@ import io.epochsync.server.api.Services;
 import io.epochsync.server.auth.Authenticator;
 import io.epochsync.server.config.NodeConfig;
 import io.epochsync.server.files.FileServices;
-import io.epochsync.server.http.ConnectionLimit;
 import io.epochsync.server.http.HttpServer;
 import io.epochsync.server.http.KernelCheck;
 import io.epochsync.server.tls.TlsContexts;
@@ -344,8 +343,6 @@ public final class Node implements AutoCloseable {
             readiness,
             clusterNode::getClientUrls);
     Workers workers = loop.getWorkers();
-    ConnectionLimit connectionLimit =
-        new ConnectionLimit(config.limits().getConnectionLimit(), System::nanoTime);
     HttpServer.Dependencies dependencies =
         new HttpServer.Dependencies(
             authenticator,
@@ -353,7 +350,6 @@ public final class Node implements AutoCloseable {
             registry,
             workers,
             memory,
-            connectionLimit,
             () -> 2 * loop.getBatchingMillis(),
             clusterNode::getClientUrls,
             clusterNode::findOpenHistoryId);
@@ -361,7 +357,7 @@ public final class Node implements AutoCloseable {
             new HttpServer(
                 config,
                 ApiRoutes.createRoutes(
-                    services, registry, workers.getExecutor(WorkClass.BULK_PUSH), connectionLimit),
+                    services, registry, workers.getExecutor(WorkClass.BULK_PUSH)),
                 dependencies))
         .listen(config.client().listen());
   }

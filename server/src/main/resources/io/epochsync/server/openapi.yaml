@@ -1224,7 +1224,7 @@ components:
       required: [status, code, detail]
       properties:
         status: {type: integer}
-        code: {enum: [invalid_request, unauthenticated, forbidden, not_found, method_not_allowed, unsupported_encoding, patient_purged, legal_hold, attachment_pending, conflict, incomplete_group, export_cursor_expired, history_changed, request_expired, key_reused, too_large, wrong_node, unavailable, overloaded]}
+        code: {enum: [invalid_request, unauthenticated, forbidden, not_found, method_not_allowed, unsupported_encoding, patient_purged, legal_hold, queued, attachment_pending, conflict, incomplete_group, export_cursor_expired, history_changed, request_expired, key_reused, too_large, wrong_node, unavailable, overloaded]}
         detail: {type: string}
         serverTime: {$ref: "#/components/schemas/Time"}
         replicas: {type: array, items: {type: string}}

@@ -4,6 +4,8 @@ import java.util.function.DoubleSupplier;
 
 /** Exponential backoff with jitter for one sequence of attempts. Not thread-safe. */
 public final class Backoff {
+  private static final int QUEUED_JITTER_MILLIS = 1_000;
+
   private final Policy policy;
   private final DoubleSupplier random;
   private int failureCount;
@@ -42,6 +44,14 @@ public final class Backoff {
     failureCount = Math.min(failureCount + 1, Long.SIZE);
     double jitterWidth = Math.max(bound, retryAfterMillis) / 2;
     return retryAfterMillis + (long) Math.ceil(bound / 2 + jitterWidth * random.getAsDouble());
+  }
+
+  /**
+   * Returns the delay of a request that a node has queued. The node has spread the returns already,
+   * so the jitter covers only the second to which it has rounded {@code retryAfterMillis}.
+   */
+  public long getQueuedDelayMillis(long retryAfterMillis) {
+    return retryAfterMillis + (long) Math.ceil(QUEUED_JITTER_MILLIS * random.getAsDouble());
   }
 
   /** Records a success. */

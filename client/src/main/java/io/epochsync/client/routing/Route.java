@@ -1,6 +1,7 @@
 package io.epochsync.client.routing;
 
 import io.epochsync.client.wire.Problem;
+import io.epochsync.protocol.ErrorCode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -10,7 +11,8 @@ import java.util.function.Predicate;
  *
  * <p>Requests go to the first replica, which is the leader, and to the next one after a transient
  * failure. A 421 replaces the replicas. Only the first 421 after a success is followed without a
- * delay, so nodes that name each other cannot cause a busy loop. Not thread-safe.
+ * delay, so nodes that name each other cannot cause a busy loop. A request that a node has queued
+ * returns to that node. Not thread-safe.
  */
 public final class Route {
   private final Backoff backoff;
@@ -79,6 +81,10 @@ public final class Route {
 
   /** Records that the request to {@code baseUrl} failed, and returns the delay in milliseconds. */
   public long recordFailure(String baseUrl, Problem problem) {
+    if (problem.hasCode(ErrorCode.QUEUED)) {
+      recordSuccess();
+      return backoff.getQueuedDelayMillis(problem.retryAfterMillis());
+    }
     isRedirectPending = false;
     updateReplicas(problem.replicas());
     isRedirectPending = !problem.replicas().isEmpty();

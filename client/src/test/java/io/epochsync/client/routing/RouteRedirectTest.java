@@ -7,6 +7,16 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 final class RouteRedirectTest {
+  @Test
+  void queuedRequestReturnsToItsNodeWithoutABackoff() {
+    Route route = new Route(List.of("a", "b"), new Backoff(Backoff.Policy.DEFAULT, () -> 0.5));
+    for (int attempt = 0; attempt < 10; attempt++) {
+      assertThat(route.recordFailure("a", new Problem(503, "queued", "", List.of(), 8_000)))
+          .isEqualTo(8_500);
+      assertThat(route.getBaseUrl()).isEqualTo("a");
+    }
+  }
+
   /** Otherwise a refresh interval below the backoff sends every attempt to the same wrong node. */
   @Test
   void refreshDuringTheBackoffDoesNotDiscardARedirect() {

@@ -33,10 +33,22 @@ public interface ResponseChannel {
   /** Returns the user of an administrator's or a reviewer's token, or null for a tablet. */
   @Nullable String findAdministrator();
 
-  /** Returns a refusal if the node has no connection left for a pull that would take long. */
-  default @Nullable ApiException findLongPullRefusal() {
+  /** Returns a refusal if the node has no connection left for a pull that waits for events. */
+  default @Nullable ApiException findWaitRefusal() {
     return null;
   }
+
+  /**
+   * Admits a catch-up or a resync and returns null, or returns its refusal.
+   *
+   * @param isContinuation whether another node can have admitted the reader, and moved it here
+   */
+  default @Nullable ApiException findCatchUpRefusal(boolean isContinuation) {
+    return null;
+  }
+
+  /** Reports that the reader is current, although its response continues. */
+  default void finishCatchUp() {}
 
   /** Returns false once the connection has closed. */
   boolean isOpen();

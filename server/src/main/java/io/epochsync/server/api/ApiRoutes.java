@@ -1,7 +1,6 @@
 package io.epochsync.server.api;
 
 import io.epochsync.core.model.Lists;
-import io.epochsync.server.http.ConnectionLimit;
 import io.epochsync.server.http.Route;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.util.List;
@@ -19,15 +18,11 @@ public final class ApiRoutes {
   private ApiRoutes() {}
 
   public static List<Route> createRoutes(
-      Services services,
-      PrometheusMeterRegistry registry,
-      Executor workers,
-      ConnectionLimit connectionLimit) {
+      Services services, PrometheusMeterRegistry registry, Executor workers) {
     List<Route> accessRoutes = new AccessRoutes(services.admin()).getRoutes();
     HeldRoutes heldRoutes = new HeldRoutes(services.heldWrites());
     return Stream.of(
-            new SyncRoutes(services.sync(), services.policy(), registry, workers, connectionLimit)
-                .getRoutes(),
+            new SyncRoutes(services.sync(), services.policy(), registry, workers).getRoutes(),
             accessRoutes,
             List.of(
                 Batch.createRoute(

@@ -109,7 +109,8 @@ final class Batch {
                 null,
                 element.getJson("body"),
                 request.getCall().createPart(index),
-                request.isAbandoned());
+                request.isAbandoned(),
+                request.bulkPushRefusal());
         // The refusal of a legal hold must stop the sequence of its patient, so it occurs there.
         if (!placesLegalHold(part)) {
           match.route().authorize(requireNonNull(request.principal()));

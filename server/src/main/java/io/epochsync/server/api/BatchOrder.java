@@ -70,7 +70,8 @@ public final class BatchOrder {
   private @Nullable Call parseCall(String method, String path, byte[] body) {
     try {
       Request request =
-          new Request(findRoute(method, path), null, "", "", null, body, null, () -> false);
+          new Request(
+              findRoute(method, path), null, "", "", null, body, null, () -> false, () -> null);
       return new Call(
           AccessRoutes.findTarget(request), listTeams(request), Batch.placesLegalHold(request));
     } catch (ApiException _) {

@@ -14,7 +14,6 @@ import io.epochsync.protocol.Limits;
 import io.epochsync.protocol.MutationResult;
 import io.epochsync.protocol.PullRequest;
 import io.epochsync.server.auth.Permission;
-import io.epochsync.server.http.ConnectionLimit;
 import io.epochsync.server.http.Request;
 import io.epochsync.server.http.Response;
 import io.epochsync.server.http.Route;
@@ -45,7 +44,6 @@ final class SyncRoutes {
   private final Supplier<SyncService> service;
   private final Supplier<WritePolicy> policy;
   private final Executor workers;
-  private final ConnectionLimit connectionLimit;
   private final Map<MutationResult.Status, Counter> mutationCounters =
       new EnumMap<>(MutationResult.Status.class);
 
@@ -53,9 +51,7 @@ final class SyncRoutes {
       Supplier<SyncService> service,
       Supplier<WritePolicy> policy,
       MeterRegistry registry,
-      Executor workers,
-      ConnectionLimit connectionLimit) {
-    this.connectionLimit = connectionLimit;
+      Executor workers) {
     this.policy = policy;
     this.workers = workers;
     this.service = service;
@@ -123,7 +119,7 @@ final class SyncRoutes {
   }
 
   private CompletableFuture<Response> pushInBulk(Request request, RequestDeadline deadline) {
-    ApiException refusal = connectionLimit.findBulkPushRefusal();
+    ApiException refusal = request.bulkPushRefusal().get();
     if (refusal != null) {
       return CompletableFuture.failedFuture(refusal);
     }

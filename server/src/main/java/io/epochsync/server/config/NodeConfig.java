@@ -299,6 +299,7 @@ public record NodeConfig(
   /** Bounds on what clients can consume. A size of 0 is derived from the heap size. */
   public record Limits(
       int maxConnections,
+      int maxCatchUps,
       int maxConnectionsPerDevice,
       int requestsPerSecondPerDevice,
       int inFlightRequestMegabytes,
@@ -312,12 +313,20 @@ public record NodeConfig(
       int heldWritesPerDevicePerDay,
       int minFreeDiskMegabytes) {
     private static final int HEAP_BYTES_PER_CONNECTION = 64 << 10;
+
+    /** Their pushes start within the deadline of a push. See journal/connection-limit.md. */
+    private static final int CATCH_UPS_PER_CORE = 1_250;
+
+    /** A tablet pushes and pulls at the same time, and live requests need connections too. */
+    private static final int CONNECTIONS_PER_CATCH_UP = 3;
+
     private static final int MIN_BUDGET_MEGABYTES = 16;
     private static final int MAX_CACHE_MEGABYTES = 1 << 20;
     private static final int MAX_TIMEOUT_SECONDS = 86_400;
 
     public Limits {
       requireAtLeast("limits.maxConnections", maxConnections, 0);
+      requireAtLeast("limits.maxCatchUps", maxCatchUps, 0);
       requireAtLeast("limits.maxConnectionsPerDevice", maxConnectionsPerDevice, 1);
       requireAtLeast("limits.requestsPerSecondPerDevice", requestsPerSecondPerDevice, 1);
       requireAtLeast(
@@ -348,6 +357,15 @@ public record NodeConfig(
       return maxConnections > 0
           ? maxConnections
           : Math.min(descriptorShare, Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_CONNECTION);
+    }
+
+    public int getCatchUpLimit() {
+      return maxCatchUps > 0
+          ? maxCatchUps
+          : Math.clamp(
+              getConnectionLimit() / CONNECTIONS_PER_CATCH_UP,
+              1,
+              CATCH_UPS_PER_CORE * Runtime.getRuntime().availableProcessors());
     }
 
     /** Leaves the store its table files, and a reserve for the log, the peers and the JVM. */

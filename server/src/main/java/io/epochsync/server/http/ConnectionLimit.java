@@ -7,40 +7,43 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a part of the node's connections from requests that would wait for long. A new connection
- * can replace only an idle one, so without that part, a backlog of tablets would lock out removals
- * and live requests. Thread-safe.
+ * Counts the node's connections, and keeps a part of them from requests that would wait for long. A
+ * new connection can replace only an idle one, so without that part, streams and catch-ups would
+ * lock out removals and live requests. Thread-safe.
  */
-public final class ConnectionLimit {
-  /** Lower than that of pulls, so that a tablet whose push was accepted can finish. */
-  private static final int BULK_PUSH_PERCENT = 75;
+final class ConnectionLimit {
+  private static final int LONG_REQUEST_PERCENT = 90;
 
-  private static final int LONG_PULL_PERCENT = 90;
+  /** The most connections that are accepted ahead of the evictions that make room for them. */
+  private static final int MAX_EXCESS_COUNT = 256;
 
   /** A shortage has ended if no request was refused for this long. */
   private static final long SHORTAGE_GAP_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-  final long maxCount;
-
+  private final long maxCount;
   private final LongSupplier clockNanos;
+  private final AtomicLong openCount = new AtomicLong();
   private final AtomicLong busyCount = new AtomicLong();
   private long shortageStartNanos;
   private long lastRefusalNanos;
 
-  public ConnectionLimit(long maxCount, LongSupplier clockNanos) {
+  ConnectionLimit(long maxCount, LongSupplier clockNanos) {
     this.maxCount = maxCount;
     this.clockNanos = clockNanos;
     lastRefusalNanos = clockNanos.getAsLong() - SHORTAGE_GAP_NANOS;
   }
 
-  /** Returns the refusal of a new bulk push, or null if it may wait for admission. */
-  public @Nullable ApiException findBulkPushRefusal() {
-    return findRefusal(BULK_PUSH_PERCENT);
+  void addOpenConnections(int difference) {
+    openCount.addAndGet(difference);
   }
 
-  /** As {@link #findBulkPushRefusal}, for a catch-up, a resync or a pull that waits for events. */
-  @Nullable ApiException findLongPullRefusal() {
-    return findRefusal(LONG_PULL_PERCENT);
+  boolean isExceeded() {
+    return openCount.get() > maxCount;
+  }
+
+  /** Returns whether the node may accept a connection, for which it may have to evict another. */
+  boolean mayAccept() {
+    return openCount.get() <= maxCount + Math.min(MAX_EXCESS_COUNT, maxCount / 8);
   }
 
   /** Changes the number of connections that have an admitted request. */
@@ -48,10 +51,11 @@ public final class ConnectionLimit {
     busyCount.addAndGet(difference);
   }
 
-  private @Nullable ApiException findRefusal(int percent) {
+  /** Returns the refusal of a bulk push, a catch-up or a pull that waits for events, or null. */
+  @Nullable ApiException findLongRequestRefusal() {
     // The count includes the connection of the request itself.
     long otherCount = busyCount.get() - 1;
-    return otherCount * 100 < maxCount * percent ? null : createRefusal(otherCount);
+    return otherCount * 100 < maxCount * LONG_REQUEST_PERCENT ? null : createRefusal(otherCount);
   }
 
   /** A repeat can cost a handshake, so the delay grows with the duration of the shortage. */

@@ -75,6 +75,11 @@ final class DeliveryTracker {
     schedulePoll();
   }
 
+  boolean hasUnacknowledgedPage() {
+    pollSendQueue();
+    return !deliveries.isEmpty();
+  }
+
   boolean isTracking(Transmission transmission) {
     return deliveries.stream().anyMatch(delivery -> delivery.transmission == transmission);
   }

@@ -53,6 +53,10 @@ final class Exchange {
   private @Nullable AdmittedRequest admitted;
 
   private Admission.@Nullable Reservation reservation;
+
+  /** Null unless the request has a tablet's token. */
+  private volatile CatchUpQueue.@Nullable Permit catchUpPermit;
+
   private @Nullable GatedChannel gatedChannel;
   private UnaryOperator<Request> attachCall = UnaryOperator.identity();
   private String corsHeaders = "";
@@ -134,7 +138,7 @@ final class Exchange {
       }
     }
     if (wasAnswered && isRequestComplete) {
-      connection.finishExchange(isKeepAlive);
+      connection.finishExchange(isKeepAlive, selectIdleState());
     }
   }
 
@@ -195,8 +199,36 @@ final class Exchange {
     isResponseComplete = true;
     releaseRequest();
     if (isRequestComplete || !isKeepAlive) {
-      connection.finishExchange(isKeepAlive);
+      connection.finishExchange(isKeepAlive, selectIdleState());
     }
+  }
+
+  /**
+   * Returns null if this bulk push or catch-up may start, and otherwise its refusal. Any thread may
+   * call this method.
+   */
+  @Nullable ApiException findCatchUpRefusal(boolean isContinuation) {
+    ApiException refusal = server.connectionLimit().findLongRequestRefusal();
+    CatchUpQueue.Permit permit = catchUpPermit;
+    return refusal != null || permit == null ? refusal : permit.tryAcquire(isContinuation);
+  }
+
+  /** Any thread may call this method. */
+  void finishCatchUp() {
+    CatchUpQueue.Permit permit = catchUpPermit;
+    if (permit != null) {
+      permit.release();
+    }
+  }
+
+  private IdleConnections.State selectIdleState() {
+    CatchUpQueue.Permit permit = catchUpPermit;
+    if (permit != null && permit.wasRefused()) {
+      return IdleConnections.State.QUEUED;
+    }
+    return permit != null && gatedChannel != null && permit.wasAcquired()
+        ? IdleConnections.State.CAUGHT_UP
+        : IdleConnections.State.OTHER;
   }
 
   void onClosed() {
@@ -270,6 +302,8 @@ final class Exchange {
     }
     if (principal != null) {
       reservation = server.admission().admitRequest(principal);
+      catchUpPermit =
+          principal.isDeviceOnly() ? server.catchUps().createPermit(principal.caller()) : null;
       connection.markBusy();
     }
     return new AdmittedRequest(
@@ -337,7 +371,8 @@ final class Exchange {
               admitted.clientHeader,
               receivedBytes == body.length ? body : Arrays.copyOf(body, (int) receivedBytes),
               null,
-              () -> !connection.isOpen());
+              () -> !connection.isOpen(),
+              () -> findCatchUpRefusal(false));
       body = NO_BYTES;
       dispatchRequest(request);
     }
@@ -422,6 +457,7 @@ final class Exchange {
 
   private void releaseRequest() {
     if (admitted != null) {
+      finishCatchUp();
       if (reservation != null) {
         reservation.release();
       }

@@ -114,8 +114,18 @@ final class GatedChannel implements ResponseChannel {
   }
 
   @Override
-  public @Nullable ApiException findLongPullRefusal() {
-    return server.connectionLimit().findLongPullRefusal();
+  public @Nullable ApiException findWaitRefusal() {
+    return server.connectionLimit().findLongRequestRefusal();
+  }
+
+  @Override
+  public @Nullable ApiException findCatchUpRefusal(boolean isContinuation) {
+    return exchange.findCatchUpRefusal(isContinuation);
+  }
+
+  @Override
+  public void finishCatchUp() {
+    exchange.finishCatchUp();
   }
 
   @Override

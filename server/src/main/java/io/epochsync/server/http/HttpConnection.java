@@ -43,6 +43,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   private final Deque<HttpObject> pipelinedMessages = new ArrayDeque<>(0);
   private @Nullable Exchange exchange;
+  private IdleConnections.@Nullable State idleState;
   private int pipelinedBytes;
   private boolean isAwaitingFirstByte;
   private boolean isClosing;
@@ -89,9 +90,18 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
   }
 
-  /** As {@link #execute}, with low priority. See {@link IoThread#queueHandshakeFlight}. */
+  /**
+   * As {@link #execute}, with low priority. See {@link IoThread#queueHandshakeFlight}. The
+   * connection is not idle while it waits for the node.
+   */
   void queueHandshakeFlight(Runnable task, boolean isFirst) {
-    thread.queueHandshakeFlight(() -> runTask(task), isFirst);
+    setIdleState(null);
+    thread.queueHandshakeFlight(
+        () -> {
+          setIdleState(isBusy ? null : IdleConnections.State.OTHER);
+          runTask(task);
+        },
+        isFirst);
   }
 
   /** As {@link #execute}, for a task that writes bulk data. See {@link EgressWindow#submit}. */
@@ -101,6 +111,16 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   void resetConnection(ResetCause cause) {
     writer.resetConnection(cause);
+  }
+
+  /** Resets this idle connection, unless it is a catch-up's and its last page is on its way. */
+  void evictConnection() {
+    if (idleState == IdleConnections.State.CAUGHT_UP && tracker.hasUnacknowledgedPage()) {
+      setIdleState(IdleConnections.State.OTHER);
+    } else {
+      setIdleState(null);
+      resetConnection(ResetCause.CONNECTION_LIMIT);
+    }
   }
 
   void closeSocket() {
@@ -127,13 +147,13 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   /** Continues with the next request, or closes the connection. */
-  void finishExchange(boolean isKeepAlive) {
+  void finishExchange(boolean isKeepAlive, IdleConnections.State nextState) {
     exchange = null;
     setBusy(false);
     if (!isOpen()) {
       return;
     }
-    thread.setIdle(this, true);
+    setIdleState(nextState);
     if (!isKeepAlive) {
       closeOrderly();
       return;
@@ -150,12 +170,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   /** Exempts the connection from eviction, because its request was admitted. */
   void markBusy() {
     setBusy(isOpen());
-    thread.setIdle(this, false);
+    setIdleState(null);
   }
 
   @Override
   public void handlerAdded(ChannelHandlerContext context) {
-    thread.setIdle(this, true);
+    setIdleState(IdleConnections.State.OTHER);
     readDeadline.start(
         server.getReadTimeoutNanos(), () -> resetConnection(ResetCause.READ_TIMEOUT));
     // The future completes after the close system call, and possibly in the middle of a write.
@@ -164,7 +184,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         .addListener(
             _ -> {
               setBusy(false);
-              thread.setIdle(this, false);
+              setIdleState(null);
               execute(this::onClosed);
             });
   }
@@ -191,6 +211,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       LOGGER.error("resetting a client connection after an internal error", cause);
       resetConnection(ResetCause.INTERNAL_ERROR);
     }
+  }
+
+  private void setIdleState(IdleConnections.@Nullable State state) {
+    IdleConnections.State previous = idleState;
+    idleState = isOpen() ? state : null;
+    thread.idleConnections.updateState(this, previous, idleState);
   }
 
   private void setBusy(boolean isNowBusy) {

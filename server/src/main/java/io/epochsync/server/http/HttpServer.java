@@ -47,6 +47,9 @@ public final class HttpServer implements AutoCloseable {
   /** A loop that is busy with a burst polls only every few milliseconds. */
   private static final int MAX_ACCEPTS_PER_POLL = 1_024;
 
+  /** A device takes about 250 bytes, of the 64 KiB of heap for each connection. */
+  private static final int QUEUED_DEVICES_PER_CONNECTION = 16;
+
   private static final int SHUTDOWN_TIMEOUT_SECONDS = 5;
 
   private final ServerContext context;
@@ -75,7 +78,6 @@ public final class HttpServer implements AutoCloseable {
       MeterRegistry registry,
       Workers workers,
       MemoryPool memory,
-      ConnectionLimit connectionLimit,
       LongSupplier maxPollIntervalMillis,
       Supplier<List<String>> nodeUrls,
       Supplier<@Nullable String> historyId) {}
@@ -88,18 +90,26 @@ public final class HttpServer implements AutoCloseable {
     memory.trackUsage(MemoryGrant.REQUESTS, admission::getReservedBytes);
     EventCache eventCache = new EventCache(memory.getGrantedBytes(MemoryGrant.JSON));
     memory.trackUsage(MemoryGrant.JSON, eventCache::getUsedBytes);
+    long maxConnectionCount = config.limits().getConnectionLimit();
+    ConnectionLimit connectionLimit = new ConnectionLimit(maxConnectionCount, System::nanoTime);
+    LongSupplier clockMillis = () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+    CatchUpQueue catchUps =
+        new CatchUpQueue(
+            config.limits().getCatchUpLimit(),
+            QUEUED_DEVICES_PER_CONNECTION * maxConnectionCount,
+            clockMillis);
     context =
         new ServerContext(
             config.limits(),
             new Router(routes),
             dependencies.authenticator(),
             admission,
-            dependencies.connectionLimit(),
+            connectionLimit,
+            catchUps,
             new Cors(config.cors().allowedOrigins(), dependencies.nodeUrls()),
             new HttpMetrics(registry, routes),
             eventCache,
-            new PauseDetector(
-                () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()), System::currentTimeMillis),
+            new PauseDetector(clockMillis, System::currentTimeMillis),
             dependencies.workers(),
             dependencies.historyId());
     var _ =
@@ -121,6 +131,7 @@ public final class HttpServer implements AutoCloseable {
                     executor,
                     handlers,
                     memory.getGrantedBytes(MemoryGrant.RESPONSES) / threadCount,
+                    connectionLimit,
                     dependencies.maxPollIntervalMillis(),
                     dependencies.workers().createStarvationMeter());
             memory.trackUsage(MemoryGrant.RESPONSES, loop.thread::getResponseBytes);
@@ -128,6 +139,8 @@ public final class HttpServer implements AutoCloseable {
           }
         };
     Gauge.builder("epochsync.http.connections", connections::size).register(registry);
+    Gauge.builder("epochsync.catch.ups.active", catchUps::getActiveCount).register(registry);
+    Gauge.builder("epochsync.catch.ups.queued", catchUps::getWaitingCount).register(registry);
     Gauge.builder("epochsync.http.request.memory.bytes", admission::getReservedBytes)
         .register(registry);
   }
@@ -142,6 +155,7 @@ public final class HttpServer implements AutoCloseable {
             .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
             .option(ChannelOption.RECVBUF_ALLOCATOR, createAcceptLimit())
             .option(ChannelOption.SO_REUSEADDR, true)
+            .handler(new AcceptLimiter(context.connectionLimit(), this::scheduleEvictions))
             .childOption(ChannelOption.SO_LINGER, 0)
             .childOption(
                 EpollChannelOption.TCP_NOTSENT_LOWAT, (long) WriteLimit.BULK_WATERMARK_BYTES)
@@ -184,6 +198,7 @@ public final class HttpServer implements AutoCloseable {
   }
 
   private void initializeConnection(Channel channel, WatchdogSupervisor supervisor) {
+    channel.closeFuture().addListener(_ -> context.connectionLimit().addOpenConnections(-1));
     IoThread thread = ((PacedEventLoop) channel.eventLoop()).thread;
     SocketWriter socket = new SocketWriter();
     channel.pipeline().addLast(new WatchedSocket(channel, supervisor), socket);
@@ -196,9 +211,9 @@ public final class HttpServer implements AutoCloseable {
         .addLast(connection.createInputMonitor(), HttpSyntax.createDecoder(), connection);
     connections.add(connection);
     channel.closeFuture().addListener(_ -> connections.remove(connection));
-    if (connections.size() > context.connectionLimit().maxCount) {
-      // The new connection is the only idle one if all others have requests in progress.
-      thread.evictIdleConnection();
-    }
+  }
+
+  private void scheduleEvictions() {
+    eventLoops.forEach(loop -> ((PacedEventLoop) loop).thread.idleConnections.scheduleEviction());
   }
 }

@@ -4,10 +4,8 @@ import io.epochsync.consensus.runtime.StarvationMeter;
 import io.netty.util.concurrent.EventExecutor;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.Queue;
 import java.util.SequencedMap;
-import java.util.SequencedSet;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -30,6 +28,7 @@ final class IoThread {
   private static final int MIN_SLICE_BYTES = 4 << 10;
 
   final EgressWindow egress;
+  final IdleConnections idleConnections;
 
   private final EventExecutor executor;
   private final StarvationMeter starvation;
@@ -40,14 +39,18 @@ final class IoThread {
   /** The heap that each unwritten response holds, ordered by the time of its last progress. */
   private final SequencedMap<ResponseWriter, Long> responseSizes = new LinkedHashMap<>();
 
-  private final SequencedSet<HttpConnection> idleConnections = new LinkedHashSet<>();
   private final AtomicLong responseBytes = new AtomicLong();
   private boolean isBulkRunScheduled;
   private long egressCreditNanos;
 
   private long sliceBytes;
 
-  IoThread(EventExecutor executor, long responseBudgetBytes, StarvationMeter starvation) {
+  IoThread(
+      EventExecutor executor,
+      long responseBudgetBytes,
+      ConnectionLimit connectionLimit,
+      StarvationMeter starvation) {
+    idleConnections = new IdleConnections(executor, connectionLimit);
     this.starvation = starvation;
     this.executor = executor;
     egress = new EgressWindow(executor, this::queueEgressTask);
@@ -108,19 +111,6 @@ final class IoThread {
     if (byteCount != null) {
       responseBytes.addAndGet(-byteCount);
     }
-  }
-
-  void setIdle(HttpConnection connection, boolean isIdle) {
-    if (isIdle) {
-      idleConnections.add(connection);
-    } else {
-      idleConnections.remove(connection);
-    }
-  }
-
-  /** Resets the connection that has been idle longest. */
-  void evictIdleConnection() {
-    idleConnections.removeFirst().resetConnection(ResetCause.CONNECTION_LIMIT);
   }
 
   private void queueEgressTask(Runnable task) {

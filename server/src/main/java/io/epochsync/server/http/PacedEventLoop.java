@@ -29,11 +29,12 @@ final class PacedEventLoop extends SingleThreadIoEventLoop {
       Executor executor,
       IoHandlerFactory handlers,
       long responseBudgetBytes,
+      ConnectionLimit connectionLimit,
       LongSupplier maxIntervalMillis,
       StarvationMeter starvation) {
     super(group, executor, handlers);
     this.maxIntervalMillis = maxIntervalMillis;
-    thread = new IoThread(this, responseBudgetBytes, starvation);
+    thread = new IoThread(this, responseBudgetBytes, connectionLimit, starvation);
   }
 
   /** Returns the time in which a batch fills, if the last one took {@code elapsedNanos}. */

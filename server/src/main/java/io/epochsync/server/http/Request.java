@@ -11,6 +11,7 @@ import io.epochsync.server.auth.Principal;
 import io.epochsync.server.json.Parameters;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param clientHeader the client's name and version, if the route returns record data
  * @param call null unless the route is an administrator's change
  * @param isAbandoned returns, on any thread, whether the client has closed the connection
+ * @param bulkPushRefusal admits the request as a bulk push and returns null, or returns its refusal
  */
 public record Request(
     Router.Match match,
@@ -32,7 +34,8 @@ public record Request(
     @Nullable String clientHeader,
     byte[] body,
     @Nullable AdminCall call,
-    BooleanSupplier isAbandoned) {
+    BooleanSupplier isAbandoned,
+    Supplier<@Nullable ApiException> bulkPushRefusal) {
   private static final Pattern BUNDLES_MEDIA_RANGE =
       Pattern.compile(Pattern.quote(Frame.MEDIA_TYPE) + " *; *bundles=1\\b");
   private static final int DEFAULT_LIMIT = 1000;
@@ -66,7 +69,15 @@ public record Request(
 
   Request withCall(AdminCall newCall) {
     return new Request(
-        match, principal, acceptHeader, contentType, clientHeader, body, newCall, isAbandoned);
+        match,
+        principal,
+        acceptHeader,
+        contentType,
+        clientHeader,
+        body,
+        newCall,
+        isAbandoned,
+        bulkPushRefusal);
   }
 
   /** Returns the subject of the token. */

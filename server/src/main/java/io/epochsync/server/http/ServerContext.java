@@ -20,6 +20,7 @@ record ServerContext(
     Authenticator authenticator,
     Admission admission,
     ConnectionLimit connectionLimit,
+    CatchUpQueue catchUps,
     Cors cors,
     HttpMetrics metrics,
     EventCache eventCache,

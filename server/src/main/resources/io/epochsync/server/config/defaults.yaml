@@ -23,6 +23,7 @@ cors:
   allowedOrigins: []
 limits:
   maxConnections: 0
+  maxCatchUps: 0
   maxConnectionsPerDevice: 32
   requestsPerSecondPerDevice: 5000
   inFlightRequestMegabytes: 0

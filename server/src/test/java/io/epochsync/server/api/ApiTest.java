@@ -10,7 +10,6 @@ import io.epochsync.protocol.Frame;
 import io.epochsync.protocol.FrameCodec;
 import io.epochsync.protocol.FrameReader;
 import io.epochsync.protocol.Page;
-import io.epochsync.server.http.ConnectionLimit;
 import io.epochsync.server.http.Route;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
@@ -70,10 +69,7 @@ class ApiTest {
             Assertions::fail);
     List<Route> routes =
         ApiRoutes.createRoutes(
-            services,
-            new PrometheusMeterRegistry(PrometheusConfig.DEFAULT),
-            Runnable::run,
-            new ConnectionLimit(1, () -> 0));
+            services, new PrometheusMeterRegistry(PrometheusConfig.DEFAULT), Runnable::run);
     assertThat(
             routes.stream()
                 .map(route -> route.getName() + route.queryParameters())

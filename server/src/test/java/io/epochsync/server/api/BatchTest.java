@@ -126,7 +126,8 @@ class BatchTest {
             null,
             Documents.encode(Map.of("requests", calls)),
             AdminCall.of("admin"),
-            () -> false);
+            () -> false,
+            () -> null);
 
     Response response = ((Route.Handler) batch.action()).handleRequest(request).join();
 

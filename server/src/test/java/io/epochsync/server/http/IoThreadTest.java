@@ -12,7 +12,10 @@ final class IoThreadTest {
 
   private final IoThread thread =
       new IoThread(
-          ImmediateEventExecutor.INSTANCE, BUDGET_BYTES, new StarvationMeter(() -> 0, () -> {}));
+          ImmediateEventExecutor.INSTANCE,
+          BUDGET_BYTES,
+          new ConnectionLimit(1, () -> 0),
+          new StarvationMeter(() -> 0, () -> {}));
 
   @Test
   void slicesGrowWithTheBytesThatASocketAcceptedWithoutBlocking() {

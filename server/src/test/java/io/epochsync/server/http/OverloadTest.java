@@ -215,40 +215,83 @@ class OverloadTest {
   }
 
   @Test
+  void evictsTheConnectionOfAFinishedCatchUpBeforeAnOlderOne() throws Exception {
+    try (TestServer server = startServer("maxConnections", 3);
+        RawConnection live = server.connect("live");
+        RawConnection other = server.connect("other");
+        RawConnection finished = server.connect("finished")) {
+      live.requestEcho("");
+      other.requestEcho("");
+      ResponseChannel channel = server.openChannel(finished, Frame.MEDIA_TYPE);
+      assertThat(channel.findCatchUpRefusal(false)).isNull();
+      channel.send(TestTransmission.createPage(10, true));
+      assertThat(finished.readChunkedBody()).isNotEmpty();
+      try (RawConnection arriving = server.connect("arriving")) {
+        Conditions.waitUntil(
+            "a connection is evicted",
+            () ->
+                live.requestEcho("").getStatus() == 200
+                    && other.requestEcho("").getStatus() == 200
+                    && arriving.requestEcho("").getStatus() == 200
+                    && server.getResetCount(ResetCause.CONNECTION_LIMIT) == 1);
+        assertThat(finished.countBytesUntilClosed()).isZero();
+      }
+    }
+  }
+
+  @Test
+  void queuesACatchUpUntilAnotherHasEnded() throws Exception {
+    try (TestServer server = startServer("maxCatchUps", 1);
+        RawConnection second = server.connect("second")) {
+      try (RawConnection first = server.connect("first")) {
+        assertThat(server.openChannel(first, Frame.MEDIA_TYPE).findCatchUpRefusal(false)).isNull();
+        ResponseChannel refused = server.openChannel(second, Frame.MEDIA_TYPE);
+        refused.fail(refused.findCatchUpRefusal(false));
+        var reply = second.readReply();
+        assertThat(reply.head()).startsWith("HTTP/1.1 503").contains("retry-after: 1\r\n");
+        assertThat(reply.body()).contains("queued", "limits.maxCatchUps");
+        assertThat(second.requestEcho("").getStatus()).isEqualTo(200);
+      }
+      server.waitForGauge("active.requests", 0);
+      assertThat(server.openChannel(second, Frame.MEDIA_TYPE).findCatchUpRefusal(false)).isNull();
+    }
+  }
+
+  @Test
   void refusesLongPullsWhileNineTenthsOfTheConnectionsAreBusy() throws Exception {
     try (TestServer server = startServer("maxConnections", 10);
         RawConnection last = server.connect("last")) {
       List<RawConnection> others = new ArrayList<>();
       ResponseChannel channel = server.openChannel(last, Frame.MEDIA_TYPE);
       while (others.size() < 9) {
-        assertThat(channel.findLongPullRefusal()).isNull();
+        assertThat(channel.findWaitRefusal()).isNull();
         others.add(server.connect("other-" + others.size()));
         server.openChannel(others.getLast(), Frame.MEDIA_TYPE);
       }
-      assertThat(channel.findLongPullRefusal()).hasMessageContaining("9 of its 10 connections");
+      assertThat(channel.findWaitRefusal()).hasMessageContaining("9 of its 10 connections");
+      assertThat(channel.findCatchUpRefusal(true)).hasMessageContaining("9 of its 10 connections");
 
       for (RawConnection other : others) {
         other.close();
       }
-      Conditions.waitUntil("the end of the shortage", () -> channel.findLongPullRefusal() == null);
+      Conditions.waitUntil("the end of the shortage", () -> channel.findWaitRefusal() == null);
     }
   }
 
   @Test
-  void refusesBulkPushesFirstAndForLongerAsTheShortageLasts() {
+  void refusesForLongerAsTheShortageLasts() {
     long[] nowNanos = {0};
     ConnectionLimit limit = new ConnectionLimit(100, () -> nowNanos[0]);
-    limit.addBusyConnections(75);
-    assertThat(limit.findBulkPushRefusal()).isNull();
+    limit.addBusyConnections(90);
+    assertThat(limit.findLongRequestRefusal()).isNull();
     limit.addBusyConnections(1);
-    assertThat(limit.findLongPullRefusal()).isNull();
     for (int seconds = 0; seconds < 20; seconds++) {
-      assertThat(limit.findBulkPushRefusal().getRetryAfterSeconds())
+      assertThat(limit.findLongRequestRefusal().getRetryAfterSeconds())
           .isEqualTo(Math.max(1, Math.ceilDiv(seconds, 4)));
       nowNanos[0] += 1_000_000_000;
     }
     nowNanos[0] += 2_000_000_000;
-    assertThat(limit.findBulkPushRefusal().getRetryAfterSeconds()).isEqualTo(1);
+    assertThat(limit.findLongRequestRefusal().getRetryAfterSeconds()).isEqualTo(1);
   }
 
   private TestServer startServer(String limit, int value) throws Exception {

@@ -105,7 +105,6 @@ final class TestServer implements AutoCloseable {
                 registry,
                 workers,
                 config.limits().createMemoryPool(1L << 30, 16L << 30),
-                new ConnectionLimit(config.limits().getConnectionLimit(), System::nanoTime),
                 () -> 1,
                 () -> List.of("https://Node-1.example:443"),
                 () -> "0"));

@@ -160,7 +160,12 @@ public final class SimulatedSocket implements ResponseChannel {
   }
 
   @Override
-  public ApiException findLongPullRefusal() {
+  public ApiException findWaitRefusal() {
+    return longPullRefusal;
+  }
+
+  @Override
+  public ApiException findCatchUpRefusal(boolean isContinuation) {
     return longPullRefusal;
   }
 

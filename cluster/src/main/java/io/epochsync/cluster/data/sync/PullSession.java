@@ -246,6 +246,9 @@ final class PullSession implements GatedTransmission.Sender {
     long nowMillis = loop.getMonotonicMillis();
     keepalive.recordPage();
     classifier.recordWrittenPage(page.hasMore);
+    if (isFollowing && !page.hasMore) {
+      pull.channel().finishCatchUp();
+    }
     if (page.isLast || !page.hasMore) {
       unsentWork.recordLastPage();
     } else {
@@ -299,7 +302,9 @@ final class PullSession implements GatedTransmission.Sender {
       pull.refuseOutdatedClient();
       return;
     }
-    if (plan.isEmpty() && (isFollowing || pull.request().waitSeconds() > 0) && refuseLongPull()) {
+    if (plan.isEmpty()
+        && (isFollowing || pull.request().waitSeconds() > 0)
+        && refuseLongPull(false)) {
       return;
     }
     if (plan.isEmpty() && loop.getMonotonicMillis() < quietUntilMillis) {
@@ -315,7 +320,7 @@ final class PullSession implements GatedTransmission.Sender {
         && classifier.getCurrentClass() != PageClass.LIVE
         && plan.scope().hasRecordData()
         && state.store.findLoaded(() -> planner.planRemovals(team, position)) == null
-        && refuseLongPull()) {
+        && refuseLongPull(true)) {
       return;
     }
     if (!hasExpired && !pull.request().hasPriorityPatients()) {
@@ -350,9 +355,15 @@ final class PullSession implements GatedTransmission.Sender {
     }
   }
 
-  /** Ends a pull that has got its removals if connections are short, and returns whether it did. */
-  private boolean refuseLongPull() {
-    ApiException refusal = mayTakeLong ? null : pull.channel().findLongPullRefusal();
+  /** Ends a pull that has got its removals if the node has no room, and returns whether it did. */
+  private boolean refuseLongPull(boolean isCatchUp) {
+    if (mayTakeLong) {
+      return false;
+    }
+    ApiException refusal =
+        isCatchUp
+            ? pull.channel().findCatchUpRefusal(!replica.isLeader())
+            : pull.channel().findWaitRefusal();
     mayTakeLong = refusal == null;
     if (refusal != null) {
       hasEnded = true;

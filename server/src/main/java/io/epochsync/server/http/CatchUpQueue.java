@@ -1,0 +1,201 @@
+package io.epochsync.server.http;
+
+import io.epochsync.cluster.api.Caller;
+import io.epochsync.protocol.ApiException;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Bounds the devices that catch up at once, and admits the others in the order of their first
+ * attempts. A waiting device holds no request and needs no connection: it has a sequence number,
+ * and is told when to return. An admitted device's further requests do not wait again, so started
+ * catch-ups finish first. See journal/connection-limit.md. Thread-safe.
+ */
+final class CatchUpQueue {
+  /** A device returns when this part of the limit is ahead of it, so it may be somewhat early. */
+  private static final double RETURN_FRACTION = 0.75;
+
+  /** Below this part of the limit, the order is ignored, because earlier devices may have gone. */
+  private static final double UNORDERED_FRACTION = 0.5;
+
+  /** Admitted devices and moved readers have this multiple of the limit. */
+  private static final int CONTINUATION_FACTOR = 2;
+
+  /** The rate can rise meanwhile, and each repeated pull delivers the latest removals. */
+  static final long MAX_RETRY_AFTER_MILLIS = 20_000;
+
+  /** A client of an earlier release tries the other replicas before it returns. */
+  static final long EXPIRY_MILLIS = 120_000;
+
+  private static final double RATE_WINDOW_MILLIS = 5_000;
+
+  private final int maxActiveCount;
+  private final long maxDeviceCount;
+  private final LongSupplier clockMillis;
+
+  /** Ordered by the time of their last requests. */
+  private final SequencedMap<DeviceKey, Device> devices = new LinkedHashMap<>();
+
+  private int activeCount;
+  private long nextSequence;
+
+  /** The devices that have stopped waiting, because they were admitted or have expired. */
+  private long dequeuedCount;
+
+  private long waitingSinceMillis;
+
+  /** The catch-ups that have ended, and the time with any in progress. Both decay exponentially. */
+  private double recentFinishedCount;
+
+  private double recentActiveMillis;
+  private long rateUpdateMillis;
+
+  private record DeviceKey(String user, String device) {}
+
+  private static final class Device {
+    final long sequence;
+    long lastRequestMillis;
+    int requestCount;
+    boolean isAdmitted;
+
+    Device(long sequence) {
+      this.sequence = sequence;
+    }
+  }
+
+  /** Remembers at most {@code maxDeviceCount} waiting and admitted devices. */
+  CatchUpQueue(int maxActiveCount, long maxDeviceCount, LongSupplier clockMillis) {
+    this.maxActiveCount = maxActiveCount;
+    this.maxDeviceCount = maxDeviceCount;
+    this.clockMillis = clockMillis;
+  }
+
+  Permit createPermit(Caller caller) {
+    return new Permit(caller);
+  }
+
+  synchronized int getActiveCount() {
+    return activeCount;
+  }
+
+  synchronized long getWaitingCount() {
+    removeExpiredDevices(clockMillis.getAsLong());
+    return nextSequence - dequeuedCount;
+  }
+
+  private synchronized Device startRequest(Caller caller, boolean isContinuation) {
+    long nowMillis = clockMillis.getAsLong();
+    updateRate(nowMillis);
+    if (getWaitingCount() == 0) {
+      waitingSinceMillis = nowMillis;
+    }
+    DeviceKey key = new DeviceKey(caller.user(), caller.device());
+    Device device = devices.computeIfAbsent(key, _ -> new Device(nextSequence++));
+    devices.putLast(key, device);
+    device.lastRequestMillis = nowMillis;
+    if (device.requestCount == 0) {
+      requireTurn(device, isContinuation, nowMillis);
+      activeCount++;
+      // The end of its previous request was not the end of its catch-up.
+      recentFinishedCount -= device.isAdmitted ? 1 : 0;
+      dequeuedCount += device.isAdmitted ? 0 : 1;
+      device.isAdmitted = true;
+    }
+    device.requestCount++;
+    return device;
+  }
+
+  private void requireTurn(Device device, boolean isContinuation, long nowMillis) {
+    boolean hasPrecedence = device.isAdmitted || isContinuation;
+    // Each device that has overtaken this one makes the count too low by one.
+    long aheadCount =
+        activeCount + (hasPrecedence ? 0 : Math.max(0, device.sequence - dequeuedCount));
+    long limit = (long) maxActiveCount * (hasPrecedence ? CONTINUATION_FACTOR : 1);
+    if (aheadCount < limit || activeCount < maxActiveCount * UNORDERED_FRACTION) {
+      return;
+    }
+    double estimateMillis =
+        (aheadCount - limit * RETURN_FRACTION)
+            * Math.max(1, recentActiveMillis)
+            / Math.max(1, recentFinishedCount);
+    // The rate at the start of a storm predicts little, so a new queue gives short delays.
+    long maxMillis = Math.min(MAX_RETRY_AFTER_MILLIS, nowMillis - waitingSinceMillis);
+    throw ApiException.createQueued(
+        aheadCount
+            + " devices are ahead of this one, and "
+            + maxActiveCount
+            + " may catch up at once (limits.maxCatchUps)",
+        (long) Math.min(estimateMillis, (double) maxMillis));
+  }
+
+  private synchronized void finishRequest(Device device) {
+    if (--device.requestCount == 0) {
+      updateRate(clockMillis.getAsLong());
+      activeCount--;
+      recentFinishedCount++;
+    }
+  }
+
+  private void updateRate(long nowMillis) {
+    long elapsedMillis = nowMillis - rateUpdateMillis;
+    double decay = Math.exp(-elapsedMillis / RATE_WINDOW_MILLIS);
+    rateUpdateMillis = nowMillis;
+    recentFinishedCount *= decay;
+    recentActiveMillis =
+        recentActiveMillis * decay + (activeCount == 0 ? 0 : RATE_WINDOW_MILLIS * (1 - decay));
+  }
+
+  private void removeExpiredDevices(long nowMillis) {
+    while (!devices.isEmpty()
+        && (devices.size() > maxDeviceCount
+            || nowMillis - devices.firstEntry().getValue().lastRequestMillis > EXPIRY_MILLIS)) {
+      dequeuedCount += devices.pollFirstEntry().getValue().isAdmitted ? 0 : 1;
+    }
+  }
+
+  /** The part of one request in its device's catch-up. It is acquired at most once. Thread-safe. */
+  final class Permit {
+    private final Caller caller;
+    private @Nullable Device device;
+    private boolean isReleased;
+    private boolean wasRequested;
+
+    private Permit(Caller caller) {
+      this.caller = caller;
+    }
+
+    /**
+     * Returns null if the request may start, and otherwise its refusal.
+     *
+     * @param isContinuation whether another node can have admitted the device
+     */
+    synchronized @Nullable ApiException tryAcquire(boolean isContinuation) {
+      wasRequested = true;
+      try {
+        if (device == null && !isReleased) {
+          device = startRequest(caller, isContinuation);
+        }
+        return null;
+      } catch (ApiException refusal) {
+        return refusal;
+      }
+    }
+
+    synchronized void release() {
+      if (device != null && !isReleased) {
+        finishRequest(device);
+      }
+      isReleased = true;
+    }
+
+    synchronized boolean wasAcquired() {
+      return device != null;
+    }
+
+    synchronized boolean wasRefused() {
+      return wasRequested && device == null;
+    }
+  }
+}

@@ -1,0 +1,121 @@
+package io.epochsync.server.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochsync.cluster.api.Caller;
+import io.epochsync.protocol.ApiException;
+import io.epochsync.protocol.ErrorCode;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class CatchUpQueueTest {
+  private long nowMillis;
+  private CatchUpQueue queue = new CatchUpQueue(4, 1_000, () -> nowMillis);
+
+  private record Attempt(long dueMillis, int device, long arrivalMillis) {}
+
+  private record Started(CatchUpQueue.Permit permit, long arrivalMillis) {}
+
+  @Test
+  void admitsWaitingDevicesInTheOrderOfTheirFirstAttempts() {
+    List<CatchUpQueue.Permit> active = fillQueue();
+    assertThat(createPermit(4).tryAcquire(false).getCode()).isEqualTo(ErrorCode.QUEUED);
+    assertThat(createPermit(5).tryAcquire(false)).isNotNull();
+    active.getFirst().release();
+
+    assertThat(createPermit(6).tryAcquire(false)).isNotNull();
+    assertThat(createPermit(5).tryAcquire(false)).isNotNull();
+    assertThat(createPermit(4).tryAcquire(false)).isNull();
+    assertThat(queue.getWaitingCount()).isEqualTo(2);
+  }
+
+  @Test
+  void letsAnAdmittedDeviceAndAMovedReaderContinueUpToTwiceTheLimit() {
+    fillQueue().getFirst().release();
+    assertThat(createPermit(4).tryAcquire(false)).isNull();
+    assertThat(createPermit(5).tryAcquire(false)).isNotNull();
+
+    assertThat(createPermit(0).tryAcquire(false)).isNull();
+    IntStream.range(6, 9)
+        .forEach(index -> assertThat(createPermit(index).tryAcquire(true)).isNull());
+    assertThat(createPermit(9).tryAcquire(true)).isNotNull();
+    assertThat(createPermit(0).tryAcquire(false)).isNull();
+    assertThat(queue.getActiveCount()).isEqualTo(8);
+  }
+
+  @Test
+  void doesNotWaitForDevicesThatHaveGone() {
+    List<CatchUpQueue.Permit> active = fillQueue();
+    IntStream.range(4, 100).forEach(index -> createPermit(index).tryAcquire(false));
+    active.forEach(CatchUpQueue.Permit::release);
+    assertThat(createPermit(100).tryAcquire(false)).isNull();
+
+    nowMillis += CatchUpQueue.EXPIRY_MILLIS + 1;
+    assertThat(queue.getWaitingCount()).isZero();
+    assertThat(queue.getActiveCount()).isEqualTo(1);
+  }
+
+  @Test
+  void countsNoRequestThatEndedBeforeItsAdmission() {
+    CatchUpQueue.Permit permit = createPermit(0);
+    permit.release();
+    permit.tryAcquire(false);
+    assertThat(queue.getActiveCount()).isZero();
+  }
+
+  /** 24,000 devices arrive within a minute at a node that finishes one each {@code stepMillis}. */
+  @ParameterizedTest
+  @CsvSource({"3, 500", "5, 500", "5, 5000", "10, 5000"})
+  void isNearlyAsFastAsAQueueOfOpenRequests(int stepMillis, int limit) {
+    int deviceCount = 24_000;
+    queue = new CatchUpQueue(limit, deviceCount, () -> nowMillis);
+    Random random = new Random(1);
+    Queue<Attempt> attempts = new PriorityQueue<>(Comparator.comparingLong(Attempt::dueMillis));
+    for (int device = 0; device < deviceCount; device++) {
+      attempts.add(new Attempt(device * 5L / 2, device, device * 5L / 2));
+    }
+    Queue<Started> started = new ArrayDeque<>();
+    long maxMillis = 0;
+    int refusalCount = 0;
+    for (; !attempts.isEmpty() || !started.isEmpty(); nowMillis += stepMillis) {
+      while (!attempts.isEmpty() && attempts.element().dueMillis <= nowMillis) {
+        Attempt attempt = attempts.remove();
+        CatchUpQueue.Permit permit = createPermit(attempt.device);
+        ApiException refusal = permit.tryAcquire(false);
+        if (refusal == null) {
+          started.add(new Started(permit, attempt.arrivalMillis));
+        } else {
+          refusalCount++;
+          long delayMillis = 1_000L * refusal.getRetryAfterSeconds() + random.nextInt(1_000);
+          attempts.add(new Attempt(nowMillis + delayMillis, attempt.device, attempt.arrivalMillis));
+        }
+      }
+      if (!started.isEmpty()) {
+        started.element().permit.release();
+        maxMillis = Math.max(maxMillis, nowMillis - started.remove().arrivalMillis);
+      }
+    }
+    long workMillis = (long) deviceCount * stepMillis;
+    assertThat(nowMillis).isLessThan(workMillis + 3_000);
+    assertThat(maxMillis).isLessThan(workMillis - 60_000 + 5_000);
+    assertThat(refusalCount).isLessThan(deviceCount * (2 + (int) (workMillis / 40_000)));
+  }
+
+  private List<CatchUpQueue.Permit> fillQueue() {
+    List<CatchUpQueue.Permit> permits = IntStream.range(0, 4).mapToObj(this::createPermit).toList();
+    permits.forEach(permit -> assertThat(permit.tryAcquire(false)).isNull());
+    return permits;
+  }
+
+  private CatchUpQueue.Permit createPermit(int device) {
+    return queue.createPermit(new Caller("nurse", "tablet-" + device, true, Long.MAX_VALUE));
+  }
+}
