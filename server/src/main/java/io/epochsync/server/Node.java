@@ -212,7 +212,7 @@ public final class Node implements AutoCloseable {
     readiness = () -> getReadiness(clusterNode, authenticator);
     addResource(new ClusterMetrics(registry, clusterNode, readiness));
     Gauge.builder("epochsync.warm.up.pending", () -> isWarmUpPending ? 1 : 0).register(registry);
-    addResource(new WarmUp(clusterNode));
+    addResource(new Preloader(clusterNode));
     startHttpServer(
         clusterNode, authenticator, policy, tls, (NettyEventLoop) runtime.getMainLoop());
     addResource(

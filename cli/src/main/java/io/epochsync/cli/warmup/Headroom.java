@@ -10,13 +10,13 @@ import java.lang.management.ManagementFactory;
  * What a real node leaves for its warm-up, which must never make it run out of a resource.
  *
  * @param sparePoolBytes the part of the heap's pool that the node does not use
- * @param nativeBytes the machine's or the container's memory beyond the heap and the used cache
+ * @param nativeBytes the machine's or the container's memory beyond the heap and the whole cache
  */
 record Headroom(long sparePoolBytes, long nativeBytes, long freeDescriptorCount) {
   private static final long MIN_SPARE_POOL_BYTES = 160L << 20;
 
-  /** For the native memory of all nodes, the private nodes' files, and the generator. */
-  private static final long MIN_NATIVE_BYTES = 1L << 30;
+  /** For the JVM, the stores of all nodes, the private nodes' files, and the generator. */
+  private static final long MIN_NATIVE_BYTES = 1_536L << 20;
 
   /** The real node keeps as many as the private ones take. */
   private static final long MIN_DESCRIPTOR_COUNT = 2L * PrivateCluster.MAX_DESCRIPTOR_COUNT;
@@ -27,7 +27,7 @@ record Headroom(long sparePoolBytes, long nativeBytes, long freeDescriptorCount)
         memory.getSpareBytes(),
         system.getTotalMemorySize()
             - Runtime.getRuntime().maxMemory()
-            - memory.getUsedBytes(MemoryGrant.CACHE),
+            - memory.getGrantedBytes(MemoryGrant.CACHE),
         system.getMaxFileDescriptorCount() - system.getOpenFileDescriptorCount());
   }
 

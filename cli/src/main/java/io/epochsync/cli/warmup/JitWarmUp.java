@@ -27,8 +27,8 @@ public final class JitWarmUp implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(JitWarmUp.class);
   private static final int ROUND_COUNT = 4;
 
-  /** A node that is busy so often has compiled its code anyway. */
-  private static final int MAX_INTERRUPTION_COUNT = 10;
+  /** A node that is busy so often has compiled its code anyway, and each attempt leaves garbage. */
+  private static final int MAX_INTERRUPTION_COUNT = 3;
 
   private static final long POLL_MILLIS = 250;
   private static final Duration CALM_DURATION = Duration.ofSeconds(3);
@@ -80,7 +80,6 @@ public final class JitWarmUp implements AutoCloseable {
       for (int count = 0; count < MAX_INTERRUPTION_COUNT && awaitCalm(); count++) {
         try {
           runRounds();
-          trimNativeHeap();
           LOGGER.info(
               "the warm-up has ended after {} s and {} simulated tablets",
               TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - startNanos),
@@ -88,6 +87,8 @@ public final class JitWarmUp implements AutoCloseable {
           return;
         } catch (NodeBusyException _) {
           LOGGER.info("the warm-up is interrupted, because the node is busy or not ready");
+        } finally {
+          trimNativeHeap();
         }
       }
     } catch (IOException | GeneralSecurityException | JMException | RuntimeException error) {

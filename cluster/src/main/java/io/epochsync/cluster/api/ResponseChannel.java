@@ -41,9 +41,9 @@ public interface ResponseChannel {
   /**
    * Admits a catch-up or a resync and returns null, or returns its refusal.
    *
-   * @param isContinuation whether another node can have admitted the reader, and moved it here
+   * @param skipsQueue whether the reader is online, or another node can have moved it here
    */
-  default @Nullable ApiException findCatchUpRefusal(boolean isContinuation) {
+  default @Nullable ApiException findCatchUpRefusal(boolean skipsQueue) {
     return null;
   }
 

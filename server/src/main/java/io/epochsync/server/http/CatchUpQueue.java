@@ -20,7 +20,7 @@ final class CatchUpQueue {
   /** Below this part of the limit, the order is ignored, because earlier devices may have gone. */
   private static final double UNORDERED_FRACTION = 0.5;
 
-  /** Admitted devices and moved readers have this multiple of the limit. */
+  /** Admitted devices, online ones and moved readers have this multiple of the limit. */
   private static final int CONTINUATION_FACTOR = 2;
 
   /** The rate can rise meanwhile, and each repeated pull delivers the latest removals. */
@@ -85,18 +85,20 @@ final class CatchUpQueue {
     return nextSequence - dequeuedCount;
   }
 
-  private synchronized Device startRequest(Caller caller, boolean isContinuation) {
+  private synchronized Device startRequest(Caller caller, boolean skipsQueue) {
     long nowMillis = clockMillis.getAsLong();
     updateRate(nowMillis);
     if (getWaitingCount() == 0) {
       waitingSinceMillis = nowMillis;
     }
     DeviceKey key = new DeviceKey(caller.user(), caller.device());
+    // The page with its removals has given a waiting device a new cursor.
+    boolean isExempt = skipsQueue && !devices.containsKey(key);
     Device device = devices.computeIfAbsent(key, _ -> new Device(nextSequence++));
     devices.putLast(key, device);
     device.lastRequestMillis = nowMillis;
     if (device.requestCount == 0) {
-      requireTurn(device, isContinuation, nowMillis);
+      requireTurn(device, device.isAdmitted || isExempt, nowMillis);
       activeCount++;
       // The end of its previous request was not the end of its catch-up.
       recentFinishedCount -= device.isAdmitted ? 1 : 0;
@@ -107,8 +109,7 @@ final class CatchUpQueue {
     return device;
   }
 
-  private void requireTurn(Device device, boolean isContinuation, long nowMillis) {
-    boolean hasPrecedence = device.isAdmitted || isContinuation;
+  private void requireTurn(Device device, boolean hasPrecedence, long nowMillis) {
     // Each device that has overtaken this one makes the count too low by one.
     long aheadCount =
         activeCount + (hasPrecedence ? 0 : Math.max(0, device.sequence - dequeuedCount));
@@ -169,13 +170,13 @@ final class CatchUpQueue {
     /**
      * Returns null if the request may start, and otherwise its refusal.
      *
-     * @param isContinuation whether another node can have admitted the device
+     * @param skipsQueue whether the device goes ahead of the waiting ones, unless it is one of them
      */
-    synchronized @Nullable ApiException tryAcquire(boolean isContinuation) {
+    synchronized @Nullable ApiException tryAcquire(boolean skipsQueue) {
       wasRequested = true;
       try {
         if (device == null && !isReleased) {
-          device = startRequest(caller, isContinuation);
+          device = startRequest(caller, skipsQueue);
         }
         return null;
       } catch (ApiException refusal) {

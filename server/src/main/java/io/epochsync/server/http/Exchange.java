@@ -207,10 +207,10 @@ final class Exchange {
    * Returns null if this bulk push or catch-up may start, and otherwise its refusal. Any thread may
    * call this method.
    */
-  @Nullable ApiException findCatchUpRefusal(boolean isContinuation) {
+  @Nullable ApiException findCatchUpRefusal(boolean skipsQueue) {
     ApiException refusal = server.connectionLimit().findLongRequestRefusal();
     CatchUpQueue.Permit permit = catchUpPermit;
-    return refusal != null || permit == null ? refusal : permit.tryAcquire(isContinuation);
+    return refusal != null || permit == null ? refusal : permit.tryAcquire(skipsQueue);
   }
 
   /** Any thread may call this method. */

@@ -119,8 +119,8 @@ final class GatedChannel implements ResponseChannel {
   }
 
   @Override
-  public @Nullable ApiException findCatchUpRefusal(boolean isContinuation) {
-    return exchange.findCatchUpRefusal(isContinuation);
+  public @Nullable ApiException findCatchUpRefusal(boolean skipsQueue) {
+    return exchange.findCatchUpRefusal(skipsQueue);
   }
 
   @Override

@@ -42,6 +42,7 @@ class CatchUpQueueTest {
     fillQueue().getFirst().release();
     assertThat(createPermit(4).tryAcquire(false)).isNull();
     assertThat(createPermit(5).tryAcquire(false)).isNotNull();
+    assertThat(createPermit(5).tryAcquire(true)).isNotNull();
 
     assertThat(createPermit(0).tryAcquire(false)).isNull();
     IntStream.range(6, 9)

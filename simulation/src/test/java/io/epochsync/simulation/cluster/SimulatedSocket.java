@@ -165,7 +165,7 @@ public final class SimulatedSocket implements ResponseChannel {
   }
 
   @Override
-  public ApiException findCatchUpRefusal(boolean isContinuation) {
+  public ApiException findCatchUpRefusal(boolean skipsQueue) {
     return longPullRefusal;
   }
 

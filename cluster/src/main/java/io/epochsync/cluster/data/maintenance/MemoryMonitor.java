@@ -10,6 +10,7 @@ import io.epochsync.cluster.runtime.MemoryGrant;
 import io.epochsync.cluster.runtime.MemoryPool;
 import io.epochsync.consensus.RaftHost;
 import io.epochsync.consensus.runtime.EventLoop;
+import io.epochsync.consensus.runtime.WarmUpThreads;
 import io.epochsync.core.model.PartitionTable;
 import io.epochsync.core.patient.WriteView;
 import io.epochsync.core.store.StateCaches;
@@ -53,7 +54,7 @@ public final class MemoryMonitor {
     pool.trackUsage(MemoryGrant.TRANSFERS, largeHandoffs::getRunningWeight);
     pool.trackUsage(MemoryGrant.LOG, () -> host.getLogStatus().cachedBytes());
     pool.trackUsage(MemoryGrant.PAGES, pageMemory::getUsedBytes);
-    if (isHeapPreTouched()) {
+    if (isHeapPreTouched() && !WarmUpThreads.containsCurrentThread()) {
       loop.runInBackground(
           EventLoop.Priority.MAINTENANCE,
           () -> {

@@ -53,6 +53,9 @@ final class PullSession implements GatedTransmission.Sender {
   /** An idle stream gets an empty page this often, which proves that its replica is current. */
   private static final long HEARTBEAT_MILLIS = 15_000;
 
+  /** A tablet whose cursor is younger than this has not been offline. */
+  private static final long ONLINE_MILLIS = 180_000;
+
   final PartitionReplica replica;
   final ReaderBalancer.ReaderKey readerKey;
   private final EventLoop loop;
@@ -362,7 +365,7 @@ final class PullSession implements GatedTransmission.Sender {
     }
     ApiException refusal =
         isCatchUp
-            ? pull.channel().findCatchUpRefusal(!replica.isLeader())
+            ? pull.channel().findCatchUpRefusal(!replica.isLeader() || isOnline())
             : pull.channel().findWaitRefusal();
     mayTakeLong = refusal == null;
     if (refusal != null) {
@@ -370,6 +373,15 @@ final class PullSession implements GatedTransmission.Sender {
       failPage(refusal);
     }
     return hasEnded;
+  }
+
+  /** A storm's writes can make a catch-up of the poll of an online tablet, which must not queue. */
+  private boolean isOnline() {
+    Long nowMillis = state.findClockReading();
+    return requestPosition instanceof StartPosition.At(Cursor cursor)
+        && nowMillis != null
+        && cursor.clockMillis() != null
+        && nowMillis - cursor.clockMillis() < ONLINE_MILLIS;
   }
 
   private void startKeepalive() {

@@ -19,8 +19,8 @@ import org.slf4j.LoggerFactory;
  * The JVM otherwise loads and links about 300 classes during a user's first request, partly on the
  * HTTP and state threads (journal/team-reviews.md). Neither readiness nor any request waits for it.
  */
-final class WarmUp implements AutoCloseable {
-  private static final Logger LOGGER = LoggerFactory.getLogger(WarmUp.class);
+final class Preloader implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Preloader.class);
   private static final long READINESS_POLL_MILLIS = 100;
   private static final int MAX_LISTING_ATTEMPTS = 5;
   private static final long RETRY_DELAY_MILLIS = 200;
@@ -33,8 +33,8 @@ final class WarmUp implements AutoCloseable {
 
   private final Thread thread;
 
-  WarmUp(ClusterNode node) {
-    thread = Thread.ofPlatform().name("warm-up").daemon().start(() -> runRequests(node));
+  Preloader(ClusterNode node) {
+    thread = Thread.ofPlatform().name("preloader").daemon().start(() -> runRequests(node));
   }
 
   @Override
@@ -55,7 +55,8 @@ final class WarmUp implements AutoCloseable {
     } catch (InterruptedException stop) {
       Thread.currentThread().interrupt();
     } catch (ApiException | ExecutionException | JOSEException | ParseException error) {
-      LOGGER.info("the warm-up failed, so the first requests are slower: {}", error.toString());
+      // Another node can still be starting. Only the first review is slower.
+      LOGGER.debug("the classes of a review were not loaded in advance", error);
     }
   }
 

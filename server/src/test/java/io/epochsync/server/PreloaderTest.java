@@ -13,19 +13,19 @@ import java.lang.reflect.Proxy;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-final class WarmUpTest {
+final class PreloaderTest {
   private int callCount;
 
   @Test
   void repeatsARefusedListingUntilItSucceeds() throws Exception {
-    WarmUp.listHeldWrites(createService(2), null, 10);
+    Preloader.listHeldWrites(createService(2), null, 10);
 
     assertThat(callCount).isEqualTo(3);
   }
 
   @Test
   void failsAfterFiveRefusals() {
-    assertThatThrownBy(() -> WarmUp.listHeldWrites(createService(6), null, 10))
+    assertThatThrownBy(() -> Preloader.listHeldWrites(createService(6), null, 10))
         .hasMessageContaining("a replica has started");
     assertThat(callCount).isEqualTo(5);
   }
