@@ -61,6 +61,7 @@ final class CachedClusterView implements ClusterView {
   private List<Integer> slowNodes = List.of();
   private List<Integer> degradedPeers = List.of();
   private NodeSpeed speed = NodeSpeed.FULL;
+  private boolean isCpuSaturated;
   private long nodesTopologyVersion = -1;
 
   CachedClusterView(
@@ -123,13 +124,19 @@ final class CachedClusterView implements ClusterView {
     return slowNodes.contains(node);
   }
 
-  void setSpeed(NodeSpeed speed) {
+  void setLocalPerformance(NodeSpeed speed, boolean isCpuSaturated) {
     this.speed = speed;
+    this.isCpuSaturated = isCpuSaturated;
   }
 
   @Override
-  public boolean hasReducedSpeed() {
-    return speed.isReduced();
+  public double getLocalSpeed() {
+    return speed.permille() / 1e3;
+  }
+
+  @Override
+  public boolean isCpuSaturated() {
+    return isCpuSaturated;
   }
 
   @Override

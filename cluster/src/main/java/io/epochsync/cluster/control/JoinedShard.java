@@ -138,7 +138,7 @@ final class JoinedShard {
    */
   void applyHeartbeatResponse(NodeReport report, HeartbeatResponse response) {
     view.applyHints(response.hints());
-    view.setSpeed(response.speed());
+    view.setLocalPerformance(response.speed(), report.pressure().cpu().isSaturated());
     dataPlane.updateCapacities(response.hints().capacities());
     if (response.hasClusterBacklog()) {
       dataPlane.recordClusterBacklog();

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.epochsync.cluster.api.SyncService;
 import io.epochsync.cluster.data.admission.DataPlaneConfig;
 import io.epochsync.cluster.data.admission.DeviceQuota;
+import io.epochsync.cluster.data.sync.NodeBacklog;
 import io.epochsync.cluster.spi.ClusterView;
 import io.epochsync.cluster.spi.DataPlane;
 import io.epochsync.consensus.RaftHost;
@@ -20,6 +21,7 @@ public final class DataPlanes implements DataPlane.Factory {
 
   final DeviceQuota createdPatientQuota;
   final DeviceQuota heldWriteQuota;
+  final NodeBacklog readerBacklog = new NodeBacklog();
 
   private final DataPlaneConfig config;
   private final Map<Integer, ShardDataPlane> planesByShard = new ConcurrentHashMap<>();

@@ -261,6 +261,8 @@ final class ShardDataPlane implements DataPlane {
             loop,
             rpc,
             view,
+            shard.getCount(),
+            dataPlanes.readerBacklog,
             replicas,
             builds,
             queues.bulkWrites,

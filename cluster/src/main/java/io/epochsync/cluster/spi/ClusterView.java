@@ -33,8 +33,11 @@ public interface ClusterView {
   /** Returns whether the controller has judged {@code node} much slower than its peers. */
   boolean isSlow(int node);
 
-  /** Returns whether this node leads fewer partitions than most because of its speed. */
-  boolean hasReducedSpeed();
+  /** Returns this node's speed, from 0 if it is slow to 1 if it is about as fast as most. */
+  double getLocalSpeed();
+
+  /** Returns whether this node needed all its cores at its latest heartbeat. */
+  boolean isCpuSaturated();
 
   /** Returns the leader of {@code partition} if it is another node, and is not slow. */
   default OptionalInt findOtherLeader(int partition) {

@@ -45,7 +45,6 @@ public final class BulkWriteScheduler {
   private double meanCommandMillis;
   private long unparsedBytes;
   private int unparsedPushCount;
-  private long drainMillis;
   private long lastBacklogMillis = Long.MIN_VALUE / 2;
 
   BulkWriteScheduler(EventLoop loop, long maxQueuedBytes) {
@@ -114,11 +113,6 @@ public final class BulkWriteScheduler {
 
   public int getUnparsedPushCount() {
     return unparsedPushCount;
-  }
-
-  /** Returns the latest estimate of how long the waiting writes will take to start. */
-  public long getDrainMillis() {
-    return drainMillis;
   }
 
   public boolean isPaused() {
@@ -194,7 +188,7 @@ public final class BulkWriteScheduler {
       lastBacklogMillis = nowMillis;
     }
     long waitMillis = shardQueue.getWaitMillis();
-    drainMillis = shardQueue.estimateDrainMillis();
+    long drainMillis = shardQueue.estimateDrainMillis();
     for (AdmissionQueue queue : partitionQueues.values()) {
       waitMillis = Math.max(waitMillis, queue.getWaitMillis());
       drainMillis = Math.max(drainMillis, queue.estimateDrainMillis());

@@ -85,7 +85,7 @@ final class PushRedirector {
   }
 
   private @Nullable TeamRef findRedirectedTeam(Caller caller, @Nullable String team) {
-    if (team == null || caller.isAdministrator() || !view.hasReducedSpeed()) {
+    if (team == null || caller.isAdministrator() || view.getLocalSpeed() == 1) {
       return null;
     }
     TeamRef target = view.findCachedTeam(team);

@@ -2,19 +2,23 @@ package io.epochsync.cluster.data.sync;
 
 import io.epochsync.cluster.data.admission.AdmissionQueue;
 import io.epochsync.cluster.data.admission.BulkWriteScheduler;
-import io.epochsync.cluster.data.admission.DrainRate;
 import io.epochsync.consensus.runtime.EventLoop;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Deque;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The events of one kind that this shard still has to send, and the rate at which it sends them.
- * One backlog has changes and gained patients. The states of resyncs have another, because their
- * builds wait for those of the first. Owned by the event loop.
+ * The work of one kind that this shard still has to do for its readers. One backlog has changes and
+ * gained patients. The states of resyncs have another, because their builds wait for those of the
+ * first.
+ *
+ * <p>Work is in microseconds of a shard on a typical machine. A measured rate would show the
+ * readers' links or the time that pushes leave, and not what the node can do. See
+ * journal/moving-readers.md. Owned by the event loop.
  */
 final class ReaderBacklog {
   /** A shorter pull costs less than the connection and the request that would move it. */
@@ -26,19 +30,20 @@ final class ReaderBacklog {
   /** A page of a resync has several jobs, so this many occupy a shard's workers. */
   private static final int MIN_CONTENDING_RESYNC_PAGES = 4;
 
-  /** Stands for a time that depends on other work. */
-  private static final long UNKNOWN_DRAIN_MILLIS = 3_600_000;
-
   /** A few readers with a backlog are limited by their own links. */
   private static final int MIN_CONTENDING_READERS = 100;
 
-  private static final long RATE_TIME_CONSTANT_MILLIS = 2_000;
+  private static final long MICROS_PER_PULL = 1_000;
+  private static final long CHANGES_PER_MICRO = 6;
+  private static final long MICROS_PER_BUILT_STATE = 400;
+
+  /** Includes the pull that follows the push. */
+  private static final long MICROS_PER_BULK_PUSH = 10_000;
+
   private static final long CLEANUP_INTERVAL_MILLIS = 1_000;
 
   /** The other node can move fewer readers than this one has accepted. */
-  private static final long ARRIVAL_TIMEOUT_MILLIS = 5_000;
-
-  private static final int MEAN_PULL_COUNT = 64;
+  private static final long ARRIVAL_TIMEOUT_MILLIS = 2_000;
 
   private final EventLoop loop;
   private final BulkWriteScheduler bulkWrites;
@@ -48,16 +53,27 @@ final class ReaderBacklog {
   private final @Nullable ReaderBacklog preceding;
 
   private final List<Entry> entries = new ArrayList<>();
-  private final DrainRate drainRate = new DrainRate(RATE_TIME_CONSTANT_MILLIS);
-  private long eventCount;
+  private final AtomicLong nodeMicros;
+  private long publishedMicros;
+  private long pullMicros;
   private int longPullCount;
   private int waitingPageCount;
-  private double meanLongPullEvents;
 
-  /** By partition, the events that this node has accepted from another and not yet received. */
-  private final Map<Integer, Arrival> arrivals = new HashMap<>();
+  /** Oldest first. */
+  private final Deque<Arrival> arrivals = new ArrayDeque<>();
 
-  private record Arrival(long eventCount, long expiryMillis) {}
+  /** Work that this node has accepted from another and not yet received. */
+  private static final class Arrival {
+    final int partition;
+    final long expiryMillis;
+    long remainingMicros;
+
+    Arrival(int partition, long micros, long expiryMillis) {
+      this.partition = partition;
+      this.expiryMillis = expiryMillis;
+      remainingMicros = micros;
+    }
+  }
 
   /** One pull's part of the backlog. */
   final class Entry {
@@ -70,8 +86,14 @@ final class ReaderBacklog {
       this.session = session;
     }
 
-    long getUnsentEventCount() {
-      return unsentEventCount;
+    long estimateMicros() {
+      if (unsentEventCount == 0) {
+        return 0;
+      }
+      return MICROS_PER_PULL
+          + (isOfResyncs()
+              ? unsentEventCount * MICROS_PER_BUILT_STATE
+              : unsentEventCount / CHANGES_PER_MICRO);
     }
 
     boolean isLong() {
@@ -80,21 +102,15 @@ final class ReaderBacklog {
 
     void setUnsentEventCount(long count) {
       longPullCount -= isLong() ? 1 : 0;
-      eventCount += count - unsentEventCount;
+      pullMicros -= estimateMicros();
       unsentEventCount = count;
+      pullMicros += estimateMicros();
       longPullCount += isLong() ? 1 : 0;
       if (isLong() && !wasLong) {
         wasLong = true;
-        arrivals.computeIfPresent(
-            session.replica.partition,
-            (_, arrival) ->
-                new Arrival(Math.max(0, arrival.eventCount - count), arrival.expiryMillis));
-        meanLongPullEvents += (count - meanLongPullEvents) / MEAN_PULL_COUNT;
+        recordArrival(session.replica.partition, estimateMicros());
       }
       if (count > 0 && !isListed) {
-        if (entries.isEmpty()) {
-          drainRate.restart(loop.getMonotonicMillis());
-        }
         isListed = true;
         entries.add(this);
       }
@@ -110,10 +126,7 @@ final class ReaderBacklog {
 
     /** Records a written page, after which {@code remainingCount} events are unsent. */
     void recordPage(long remainingCount) {
-      if (remainingCount < unsentEventCount) {
-        drainRate.recordStart(loop.getMonotonicMillis(), unsentEventCount - remainingCount);
-        setUnsentEventCount(remainingCount);
-      }
+      setUnsentEventCount(Math.min(remainingCount, unsentEventCount));
     }
   }
 
@@ -122,10 +135,12 @@ final class ReaderBacklog {
       EventLoop loop,
       BulkWriteScheduler bulkWrites,
       AdmissionQueue pages,
+      AtomicLong nodeMicros,
       @Nullable ReaderBacklog preceding) {
     this.loop = loop;
     this.bulkWrites = bulkWrites;
     this.pages = pages;
+    this.nodeMicros = nodeMicros;
     this.preceding = preceding;
     loop.schedule(CLEANUP_INTERVAL_MILLIS, this::dropEndedEntries);
   }
@@ -142,7 +157,6 @@ final class ReaderBacklog {
   /** A session gets no call when its connection closes during a transmission. */
   private void dropEndedEntries() {
     loop.schedule(CLEANUP_INTERVAL_MILLIS, this::dropEndedEntries);
-    arrivals.values().removeIf(arrival -> arrival.expiryMillis < loop.getMonotonicMillis());
     entries.removeIf(
         entry -> {
           if (entry.unsentEventCount > 0 && !entry.session.isOpen()) {
@@ -153,41 +167,42 @@ final class ReaderBacklog {
         });
   }
 
-  void expectArrival(int partition, long count) {
-    arrivals.merge(
-        partition,
-        new Arrival(count, loop.getMonotonicMillis() + ARRIVAL_TIMEOUT_MILLIS),
-        (earlier, later) -> new Arrival(earlier.eventCount + count, later.expiryMillis));
+  void expectArrival(int partition, long micros) {
+    arrivals.add(
+        new Arrival(partition, micros, loop.getMonotonicMillis() + ARRIVAL_TIMEOUT_MILLIS));
+    measureNodeMicros();
   }
 
-  long sumArrivingEvents() {
-    return arrivals.values().stream().mapToLong(Arrival::eventCount).sum();
+  private void recordArrival(int partition, long micros) {
+    long unassignedMicros = micros;
+    for (Arrival arrival : arrivals) {
+      if (arrival.partition == partition) {
+        long assignedMicros = Math.min(unassignedMicros, arrival.remainingMicros);
+        arrival.remainingMicros -= assignedMicros;
+        unassignedMicros -= assignedMicros;
+      }
+    }
   }
 
-  /** Returns whether readers wait for this node, so that the measured rate is its capacity. */
+  /** Returns whether so many readers wait that their own links are not the cause. */
   boolean isContended() {
     return pages.isBusy()
         || longPullCount >= MIN_CONTENDING_READERS
         || (isOfResyncs() && waitingPageCount >= MIN_CONTENDING_RESYNC_PAGES);
   }
 
-  /** Includes the pull that follows each waiting bulk push, which is rarely a resync. */
-  long estimateEventCount() {
-    return eventCount
-        + (isOfResyncs() ? 0 : (long) (bulkWrites.getUnparsedPushCount() * meanLongPullEvents));
-  }
-
-  /** Returns the recent rate, which is at least 1. */
-  long estimateEventsPerSecond() {
-    return Math.max(1, drainRate.estimateWeightPerSecond(loop.getMonotonicMillis()));
-  }
-
-  /** Returns when the backlog will end, if {@code extraEventCount} events are added to it. */
-  long estimateDrainMillis(long extraEventCount, long eventsPerSecond) {
-    return Math.max(
-        preceding != null && preceding.isContended()
-            ? UNKNOWN_DRAIN_MILLIS
-            : bulkWrites.getDrainMillis(),
-        (estimateEventCount() + extraEventCount) * 1_000 / eventsPerSecond);
+  /**
+   * Updates this shard's part of the node's backlog. Returns the work that the node must do until
+   * this backlog ends, with that of waiting pushes and of accepted readers.
+   */
+  long measureNodeMicros() {
+    arrivals.removeIf(arrival -> arrival.expiryMillis < loop.getMonotonicMillis());
+    long micros =
+        pullMicros
+            + arrivals.stream().mapToLong(arrival -> arrival.remainingMicros).sum()
+            + (isOfResyncs() ? 0 : bulkWrites.getUnparsedPushCount() * MICROS_PER_BULK_PUSH);
+    long totalMicros = nodeMicros.addAndGet(micros - publishedMicros);
+    publishedMicros = micros;
+    return totalMicros + (preceding == null ? 0 : preceding.measureNodeMicros());
   }
 }

@@ -1,6 +1,7 @@
 package io.epochsync.cluster.data.sync;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toCollection;
 
 import io.epochsync.cluster.data.admission.AdmissionQueue;
 import io.epochsync.cluster.data.admission.BulkWriteScheduler;
@@ -16,6 +17,7 @@ import io.epochsync.core.team.Team;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ErrorCode;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -39,10 +41,7 @@ import org.jspecify.annotations.Nullable;
  * has judged slow takes no readers, and returns its own to their leaders. Owned by the event loop.
  */
 public final class ReaderBalancer {
-  private static final long INTERVAL_MILLIS = 200;
-
-  /** The leader keeps this much work, because a moved reader would not finish sooner. */
-  private static final long MIN_DRAIN_MILLIS = 1_500;
+  private static final long INTERVAL_MILLIS = 100;
 
   /** Building a team's blocks costs as much as sending them to about ten readers. */
   private static final int MIN_READERS_TO_SPLIT_TEAM = 32;
@@ -65,6 +64,7 @@ public final class ReaderBalancer {
   private final Set<Integer> decidingFollowers = new HashSet<>();
 
   private long movedReaderCount;
+  private int offerRoundCount;
 
   /** Identifies the successive pulls of one team by one device. */
   record ReaderKey(String team, String user, String device) {}
@@ -80,12 +80,14 @@ public final class ReaderBalancer {
   }
 
   private record TeamReaders(
-      String team, Affinity affinity, long eventCount, List<ReaderBacklog.Entry> entries) {}
+      String team, Affinity affinity, long workMicros, List<ReaderBacklog.Entry> entries) {}
 
   public ReaderBalancer(
       EventLoop loop,
       PeerRpc rpc,
       ClusterView view,
+      int shardCount,
+      NodeBacklog nodeBacklog,
       PartitionTable<PartitionReplica> replicas,
       SharedBuilds builds,
       BulkWriteScheduler bulkWrites,
@@ -94,9 +96,11 @@ public final class ReaderBalancer {
     this.loop = loop;
     this.view = view;
     this.builds = builds;
-    changeBacklog = new ReaderBacklog(loop, bulkWrites, changePages, null);
-    resyncBacklog = new ReaderBacklog(loop, bulkWrites, resyncPages, changeBacklog);
-    offers = new ReaderOffers(rpc, replicas, changeBacklog, resyncBacklog);
+    changeBacklog =
+        new ReaderBacklog(loop, bulkWrites, changePages, nodeBacklog.changeMicros, null);
+    resyncBacklog =
+        new ReaderBacklog(loop, bulkWrites, resyncPages, nodeBacklog.resyncMicros, changeBacklog);
+    offers = new ReaderOffers(rpc, view, shardCount, replicas, changeBacklog, resyncBacklog);
     loop.schedule(INTERVAL_MILLIS, this::offerReaders);
   }
 
@@ -161,6 +165,7 @@ public final class ReaderBalancer {
   private void offerReaders() {
     loop.schedule(INTERVAL_MILLIS, this::offerReaders);
     dropOldMoves();
+    offerRoundCount++;
     offerBacklog(changeBacklog);
     offerBacklog(resyncBacklog);
   }
@@ -180,44 +185,37 @@ public final class ReaderBalancer {
     if (view.isSlow(view.getLocalNode())) {
       evacuateBacklog(backlog);
     }
-    long excessEventCount = estimateExcessEventCount(backlog);
-    if (excessEventCount <= 0) {
+    if (!offers.hasExcess(backlog)) {
       return;
     }
-    Map<Integer, Long> eventCountsByPartition = new TreeMap<>();
+    Map<Integer, Long> microsByPartition = new TreeMap<>();
     for (ReaderBacklog.Entry entry : backlog.getEntries()) {
       if (isMovable(entry)) {
-        eventCountsByPartition.merge(
-            entry.session.replica.partition, entry.getUnsentEventCount(), Long::sum);
+        microsByPartition.merge(entry.session.replica.partition, entry.estimateMicros(), Long::sum);
       }
     }
-    long eventsPerSecond = backlog.estimateEventsPerSecond();
-    long drainMillis = backlog.estimateDrainMillis(0, eventsPerSecond);
-    for (int follower : view.getNodes()) {
-      if (follower != view.getLocalNode()
-          && !view.isSlow(follower)
-          && !decidingFollowers.contains(follower)) {
-        // A follower applies a partition's postponed entries for its first offer, so it keeps it.
-        Integer previousPartition = partitionsByFollower.get(follower);
-        eventCountsByPartition.entrySet().stream()
-            .filter(entry -> view.getVoterNodes(entry.getKey()).contains(follower))
-            .max(
-                Comparator.comparing(
-                        (Map.Entry<Integer, Long> entry) ->
-                            entry.getKey().equals(previousPartition))
-                    .thenComparing(Map.Entry::getValue))
-            .ifPresent(
-                entry ->
-                    sendOffer(
-                        backlog,
-                        follower,
-                        new ReaderOffers.Offer(
-                            entry.getKey(),
-                            backlog.isOfResyncs(),
-                            Math.min(entry.getValue(), excessEventCount),
-                            drainMillis,
-                            eventsPerSecond)));
-      }
+    // The same readers go to one follower in a round, so the followers take turns to be first.
+    List<Integer> followers =
+        microsByPartition.keySet().stream()
+            .flatMap(partition -> view.getVoterNodes(partition).stream())
+            .distinct()
+            .filter(node -> node != view.getLocalNode() && !view.isSlow(node))
+            .filter(node -> !decidingFollowers.contains(node))
+            .collect(toCollection(ArrayList::new));
+    Collections.rotate(followers, offerRoundCount);
+    for (int follower : followers) {
+      // A follower applies a partition's postponed entries for its first offer, so it keeps it.
+      Integer previousPartition = partitionsByFollower.get(follower);
+      microsByPartition.keySet().stream()
+          .filter(partition -> view.getVoterNodes(partition).contains(follower))
+          .max(
+              Comparator.comparing((Integer partition) -> partition.equals(previousPartition))
+                  .thenComparing(partition -> microsByPartition.getOrDefault(partition, 0L)))
+          .ifPresent(
+              partition -> {
+                microsByPartition.remove(partition);
+                sendOffer(backlog, follower, partition);
+              });
     }
   }
 
@@ -232,57 +230,50 @@ public final class ReaderBalancer {
     }
   }
 
-  private static long estimateExcessEventCount(ReaderBacklog backlog) {
-    return backlog.isContended()
-        ? backlog.estimateEventCount()
-            - backlog.estimateEventsPerSecond() * MIN_DRAIN_MILLIS / 1_000
-        : 0;
-  }
-
   private boolean isMovable(ReaderBacklog.Entry entry) {
     return entry.isLong()
         && entry.session.isMovable()
         && !movesByReader.containsKey(entry.session.readerKey);
   }
 
-  private void sendOffer(ReaderBacklog backlog, int follower, ReaderOffers.Offer offer) {
+  private void sendOffer(ReaderBacklog backlog, int follower, int partition) {
+    long workMicros =
+        listMovableTeams(backlog, partition, follower).stream()
+            .mapToLong(TeamReaders::workMicros)
+            .sum();
+    if (workMicros == 0) {
+      partitionsByFollower.remove(follower);
+      return;
+    }
     decidingFollowers.add(follower);
     Futures.onComplete(
         loop,
-        offers.sendOffer(follower, offer),
-        eventCount -> {
+        offers.sendOffer(backlog, follower, partition, workMicros),
+        grantedMicros -> {
           decidingFollowers.remove(follower);
-          if (eventCount > 0) {
-            partitionsByFollower.put(follower, offer.partition());
-            moveReaders(
-                backlog,
-                offer.partition(),
-                follower,
-                Math.min(eventCount, estimateExcessEventCount(backlog)));
+          if (grantedMicros > 0) {
+            partitionsByFollower.put(follower, partition);
+            moveReaders(backlog, partition, follower, grantedMicros);
           }
         },
         _ -> decidingFollowers.remove(follower));
   }
 
-  private void moveReaders(ReaderBacklog backlog, int partition, int follower, long maxEventCount) {
-    long remainingCount = maxEventCount;
+  private void moveReaders(ReaderBacklog backlog, int partition, int follower, long grantedMicros) {
+    long remainingMicros = grantedMicros;
     for (TeamReaders team : listMovableTeams(backlog, partition, follower)) {
-      if (remainingCount <= 0) {
+      if (remainingMicros <= 0) {
         return;
-      }
-      if (team.affinity == Affinity.BUILT_BY_OTHER_FOLLOWER
-          && team.entries.size() < MIN_READERS_TO_SPLIT_TEAM) {
-        continue;
       }
       followersByTeam.put(team.team, follower);
       int movedCount = 0;
       // The latest readers would wait longest.
       for (ReaderBacklog.Entry entry : team.entries.reversed()) {
-        if (remainingCount <= 0 && movedCount >= MIN_READERS_TO_SPLIT_TEAM) {
+        if (remainingMicros <= 0 && movedCount >= MIN_READERS_TO_SPLIT_TEAM) {
           return;
         }
         movedCount++;
-        remainingCount -= entry.getUnsentEventCount();
+        remainingMicros -= entry.estimateMicros();
         entry.session.startMove(new Move(follower, loop.getMonotonicMillis()));
       }
     }
@@ -297,6 +288,8 @@ public final class ReaderBalancer {
             .add(entry);
       }
     }
+    // The follower would finish a team that is most of this node's work later than this node.
+    long maxTeamMicros = backlog.measureNodeMicros() / 2;
     return entriesByTeam.entrySet().stream()
         .map(
             team ->
@@ -304,12 +297,15 @@ public final class ReaderBalancer {
                     team.getKey(),
                     findAffinity(
                         team.getValue().getFirst().session.replica, team.getKey(), follower),
-                    team.getValue().stream()
-                        .mapToLong(ReaderBacklog.Entry::getUnsentEventCount)
-                        .sum(),
+                    team.getValue().stream().mapToLong(ReaderBacklog.Entry::estimateMicros).sum(),
                     team.getValue()))
+        .filter(
+            team ->
+                team.entries.size() >= MIN_READERS_TO_SPLIT_TEAM
+                    || (team.affinity != Affinity.BUILT_BY_OTHER_FOLLOWER
+                        && team.workMicros <= maxTeamMicros))
         .sorted(
-            Comparator.comparing(TeamReaders::affinity).thenComparingLong(team -> -team.eventCount))
+            Comparator.comparing(TeamReaders::affinity).thenComparingLong(team -> -team.workMicros))
         .toList();
   }
 
