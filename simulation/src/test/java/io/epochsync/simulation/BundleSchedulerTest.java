@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochsync.cluster.api.SyncService;
 import io.epochsync.cluster.data.replica.PartitionReplica;
+import io.epochsync.consensus.RaftReplica;
 import io.epochsync.core.patient.ContentSizes;
 import io.epochsync.core.store.Table;
 import io.epochsync.core.team.StoredBundles;
@@ -29,10 +30,18 @@ import org.junit.jupiter.api.Test;
 final class BundleSchedulerTest {
   private static final int PATIENT_COUNT = 16;
 
+  /** After so many rounds, bundles are outdated, but usable. */
+  private static final int OUTDATING_ROUND_COUNT = 25;
+
   private final Scenario scenario =
       new Scenario(
           new ClusterShape(
               3, 1, 3, 1 << 20, 1L << 30, Long.MAX_VALUE, 300_000, new ContentSizes(16 << 10), 1));
+
+  private final SimulatedNode successor = findReplicaNode(1);
+  private final SimulatedNode follower = findReplicaNode(2);
+
+  private int writtenRoundCount;
 
   @BeforeEach
   void importPatients() {
@@ -41,26 +50,26 @@ final class BundleSchedulerTest {
   }
 
   @Test
-  void everyIdleReplicaStoresBundlesAndKeepsThemAcrossARestart() {
+  void idleLeaderAndSuccessorStoreBundlesAndKeepThemAcrossARestart() {
     writeRounds(40);
     scenario.scheduler.runFor(65_000);
-    scenario.otherNode.killProcess();
-    scenario.otherNode.startProcess();
+    successor.killProcess();
+    successor.startProcess();
     writeToPatients(1, "last");
     scenario.scheduler.runFor(10_000);
 
-    for (SimulatedNode node : List.of(scenario.leader, scenario.otherNode)) {
+    for (SimulatedNode node : List.of(scenario.leader, successor)) {
       assertThat(countBundles(node.listPartitionReplicas().getFirst())).isPositive();
     }
-    assertThat(pullFirstPatient(scenario.otherNode))
-        .containsExactly("state p0 v40", "change p0 v41");
+    assertThat(countBundles(follower.listPartitionReplicas().getFirst())).isZero();
+    assertThat(pullFirstPatient(successor)).containsExactly("state p0 v40", "change p0 v41");
   }
 
   @Test
   void underLongBulkLoadOnlyTheLeaderReplacesOutdatedBundles() {
-    scenario.overloadNode(scenario.otherNode, 70_000);
+    scenario.overloadNode(successor, 70_000);
     scenario.scheduler.runFor(2_000);
-    writeRounds(40);
+    writeRounds(OUTDATING_ROUND_COUNT);
     scenario.overloadNode(scenario.leader, 70_000);
     scenario.scheduler.runFor(55_000);
     assertThat(isOutdated(scenario.leader)).isTrue();
@@ -68,10 +77,41 @@ final class BundleSchedulerTest {
     scenario.scheduler.runFor(10_000);
     assertThat(isOutdated(scenario.leader)).isFalse();
     scenario.scheduler.runFor(20_000);
-    assertThat(isOutdated(scenario.otherNode)).isTrue();
+    assertThat(isOutdated(successor)).isTrue();
 
     scenario.scheduler.runFor(60_000);
-    assertThat(isOutdated(scenario.otherNode)).isFalse();
+    assertThat(isOutdated(successor)).isFalse();
+  }
+
+  @Test
+  void underLongBulkLoadTheSuccessorReplacesUnusableBundles() {
+    scenario.overloadNode(successor, 200_000);
+    scenario.scheduler.runFor(65_000);
+    writeRounds(OUTDATING_ROUND_COUNT);
+    scenario.scheduler.runFor(5_000);
+    assertThat(isOutdated(successor)).isTrue();
+
+    writeRounds(OUTDATING_ROUND_COUNT);
+    scenario.scheduler.runFor(5_000);
+    assertThat(isOutdated(successor)).isFalse();
+  }
+
+  @Test
+  void formerLeaderKeepsItsBundlesUntilTheyAreOutdated() {
+    transferLeadership(scenario.leader, follower);
+    writeRounds(40);
+    scenario.scheduler.runFor(5_000);
+    transferLeadership(follower, scenario.leader);
+    scenario.scheduler.runFor(5_000);
+    PartitionReplica replica = follower.listPartitionReplicas().getFirst();
+    assertThat(countBundles(replica)).isPositive();
+
+    writeRounds(40);
+    scenario.scheduler.runFor(5_000);
+    scenario.awaitResult(
+        scenario.cluster.callNode(follower, _ -> replica.getStateMachine().checkpoint()));
+
+    assertThat(countBundles(replica)).isZero();
   }
 
   @Test
@@ -98,6 +138,25 @@ final class BundleSchedulerTest {
     return count[0];
   }
 
+  private SimulatedNode findReplicaNode(int index) {
+    String url =
+        scenario
+            .awaitResult(scenario.cluster.listTeams(scenario.leader, Scenario.NURSE))
+            .getFirst()
+            .replicas()
+            .get(index);
+    return scenario.cluster.getNodes().stream()
+        .filter(node -> node.getClientUrl().equals(url))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private void transferLeadership(SimulatedNode source, SimulatedNode target) {
+    RaftReplica group = (RaftReplica) source.listPartitionReplicas().getFirst().getGroup();
+    scenario.awaitResult(
+        scenario.cluster.callNode(source, _ -> group.transferLeadership(target.getId())));
+  }
+
   private static boolean isOutdated(SimulatedNode node) {
     return node.listPartitionReplicas()
         .getFirst()
@@ -108,8 +167,8 @@ final class BundleSchedulerTest {
   }
 
   private void writeRounds(int roundCount) {
-    for (int round = 0; round < roundCount; round++) {
-      writeToPatients(PATIENT_COUNT, "round" + round + "-");
+    for (int count = 0; count < roundCount; count++) {
+      writeToPatients(PATIENT_COUNT, "round" + writtenRoundCount++ + "-");
     }
   }
 

@@ -137,8 +137,8 @@ final class ErasureTest {
     }
     fixture.scheduler.runFor(65_000);
     assertThat(fixture.listReplicas())
-        .hasSize(3)
-        .allMatch(replica -> BundleSchedulerTest.countBundles(replica) == 1);
+        .map(BundleSchedulerTest::countBundles)
+        .containsExactlyInAnyOrder(1, 1, 0);
 
     fixture.erasePatient("p1");
 

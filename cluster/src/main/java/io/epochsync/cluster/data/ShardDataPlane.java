@@ -353,11 +353,11 @@ final class ShardDataPlane implements DataPlane {
     bulkLoad.schedule();
     new CheckpointScheduler(loop, host, config, replicas, caches, backlog, bulkLoad, decisions)
         .schedule();
-    new StateWarmer(loop, host, view, replicas, router, caches, bulkLoad).schedule();
+    new StateWarmer(loop, host, view, replicas, caches, bulkLoad).schedule();
     cacheWarmer.schedule();
     new BlockMerger(loop, host, replicas, bulkLoad, decisions).schedule();
     if (config.maintenance().storesBundles()) {
-      new BundleScheduler(loop, host, config, replicas, bulkLoad, cacheWarmer, decisions)
+      new BundleScheduler(loop, host, view, config, replicas, bulkLoad, cacheWarmer, decisions)
           .schedule();
     }
     new MemoryMonitor(

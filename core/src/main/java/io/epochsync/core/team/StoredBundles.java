@@ -106,9 +106,13 @@ public final class StoredBundles {
             || copy.getImageEndOffset() < copy.getRequiredStateOffset(resumeOffset));
   }
 
+  public boolean hasFinishedPass() {
+    return !summary.equals(NO_PASS);
+  }
+
   /** Returns whether a scan that continues at {@code resumeOffset} builds few states. */
   public boolean hasBundlesFor(long resumeOffset) {
-    return !summary.equals(NO_PASS) && !isFarAfterPass(resumeOffset);
+    return hasFinishedPass() && !isFarAfterPass(resumeOffset);
   }
 
   /** Returns the build of {@code copies}, which belong to {@code group}. */
@@ -134,14 +138,15 @@ public final class StoredBundles {
   }
 
   /**
-   * Returns whether the bundles have reached {@code staleness}, or are too old for a new member,
-   * who is going to need a resync. Many access changes count as {@link Staleness#MODERATE}.
+   * Returns whether the bundles have reached {@code staleness}, where being too old for a new
+   * member, who is going to need a resync, is {@link Staleness#SEVERE}, and many access changes are
+   * {@link Staleness#MODERATE}.
    */
   public boolean isPassDue(Staleness staleness) {
     return !isTeamSmall()
         && team.getPatientCount() > 0
         && (hasStaleness(staleness)
-            || isFarAfterPass(lastJoinOffset)
+            || (staleness != Staleness.UNUSABLE && isFarAfterPass(lastJoinOffset))
             || (staleness == Staleness.MODERATE
                 && team.getAccessEpoch() - summary.accessEpoch > team.getPatientCount() / 8));
   }
@@ -155,7 +160,7 @@ public final class StoredBundles {
   }
 
   /** Cancels the running pass, and makes the next checkpoint delete all rows. */
-  void deleteBundles() {
+  public void deleteBundles() {
     runningPass = null;
     setSummary(null);
     changes.markDirty(team);

@@ -7,12 +7,14 @@ import io.epochsync.cluster.data.admission.DataPlaneConfig;
 import io.epochsync.cluster.data.admission.DecisionCounter;
 import io.epochsync.cluster.data.replica.PartitionReplica;
 import io.epochsync.cluster.runtime.SchedulingDecision;
+import io.epochsync.cluster.spi.ClusterView;
 import io.epochsync.consensus.RaftHost;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Futures;
 import io.epochsync.core.model.PartitionTable;
 import io.epochsync.core.partition.Partition;
 import io.epochsync.core.team.BundlePass;
+import io.epochsync.core.team.StoredBundles;
 import io.epochsync.core.team.StoredBundles.Staleness;
 import io.epochsync.core.team.Team;
 import java.util.ArrayDeque;
@@ -22,10 +24,11 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Runs the due {@link BundlePass}es of a shard's replicas, one step at a time and never in a storm
- * or while pages wait. Under any other load it takes only the led teams whose bundles are about to
- * become unusable. Their cost is proportional to the writes, and an import leaves no backlog of
- * them. All other passes wait for a quiet minute. Nothing waits for a pass, because a resync builds
- * the states that are not stored. See journal/state-bundles.md. Owned by the event loop.
+ * or while pages wait. Under any other load it only keeps the bundles of leaders and successors
+ * usable. That cost is proportional to the writes, and an import leaves no backlog of it. All other
+ * passes wait for a quiet minute. A further replica deletes its outdated bundles instead, which
+ * bounds their disk space. Nothing waits for a pass, because a resync builds the states that are
+ * not stored. See journal/state-bundles.md. Owned by the event loop.
  */
 public final class BundleScheduler {
   private static final long INTERVAL_MILLIS = 1_000;
@@ -45,6 +48,7 @@ public final class BundleScheduler {
 
   private final EventLoop loop;
   private final RaftHost host;
+  private final ClusterView view;
   private final DataPlaneConfig config;
   private final PartitionTable<PartitionReplica> replicas;
   private final BulkLoad bulkLoad;
@@ -59,6 +63,7 @@ public final class BundleScheduler {
   public BundleScheduler(
       EventLoop loop,
       RaftHost host,
+      ClusterView view,
       DataPlaneConfig config,
       PartitionTable<PartitionReplica> replicas,
       BulkLoad bulkLoad,
@@ -66,6 +71,7 @@ public final class BundleScheduler {
       DecisionCounter decisions) {
     this.loop = loop;
     this.host = host;
+    this.view = view;
     this.config = config;
     this.replicas = replicas;
     this.bulkLoad = bulkLoad;
@@ -94,7 +100,12 @@ public final class BundleScheduler {
   private void startNextPass() {
     while (!dueTeams.isEmpty() && checkLoad()) {
       Target target = dueTeams.removeFirst();
-      if (isDue(target)) {
+      if (!isDue(target)) {
+        continue;
+      }
+      if (ReplicaRole.of(target.replica, view) == ReplicaRole.FOLLOWER) {
+        target.team.getBundles().deleteBundles();
+      } else {
         decisions.countDecision(SchedulingDecision.STORE_BUNDLES);
         runStep(target, target.team.getBundles().startPass(), 0);
         return;
@@ -107,9 +118,13 @@ public final class BundleScheduler {
   private boolean isDue(Target target) {
     boolean isQuiet =
         loop.getMonotonicMillis() >= quietStartMillis && loop.getBatchingMillis() == 0;
+    ReplicaRole role = ReplicaRole.of(target.replica, view);
+    Staleness loadedStaleness =
+        role == ReplicaRole.SUCCESSOR ? Staleness.UNUSABLE : Staleness.SEVERE;
+    StoredBundles bundles = target.team.getBundles();
     return target.replica.isServing(target.state)
-        && (isQuiet || target.replica.isLeader())
-        && target.team.getBundles().isPassDue(isQuiet ? Staleness.MODERATE : Staleness.SEVERE);
+        && (role != ReplicaRole.FOLLOWER || bundles.hasFinishedPass())
+        && bundles.isPassDue(isQuiet ? Staleness.MODERATE : loadedStaleness);
   }
 
   /** Records the current load, and returns whether it allows a step. */

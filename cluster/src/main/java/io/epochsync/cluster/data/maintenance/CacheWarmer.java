@@ -31,7 +31,8 @@ import org.jspecify.annotations.Nullable;
  * none on a saturated machine, because a further removal makes a block stale again. No storm is
  * expected after purges, so their teams are rebuilt slowly. The other teams' blocks serve a
  * failover or readers who move. They get the remaining memory, and time only on a machine that is
- * not busy. Each team has a share of the cache for its newest values, which displace older ones.
+ * not busy and outside a storm. Each team has a share of the cache for its newest values, which
+ * displace older ones.
  */
 public final class CacheWarmer {
   private static final long CHECK_INTERVAL_MILLIS = 200;
@@ -208,6 +209,7 @@ public final class CacheWarmer {
             && !led.isInReassignmentBurst
             && !followed.isInReassignmentBurst
             && loop.getBatchingMillis() == 0
+            && !bulkLoad.storms.isInStorm()
         ? followed
         : led;
   }

@@ -4,7 +4,6 @@ import static java.util.stream.Collectors.toSet;
 
 import io.epochsync.cluster.data.admission.BulkLoad;
 import io.epochsync.cluster.data.replica.PartitionReplica;
-import io.epochsync.cluster.data.routing.PartitionRouter;
 import io.epochsync.cluster.spi.ClusterView;
 import io.epochsync.consensus.RaftHost;
 import io.epochsync.consensus.runtime.EventLoop;
@@ -33,8 +32,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Fills the state caches while they have free space: first with the directories, which route
- * pushes, and then in the order of {@link Role}. Nothing waits for it, because every operation
- * loads what it misses. Owned by the event loop.
+ * pushes, and then in the order of {@link ReplicaRole}. Nothing waits for it, because every
+ * operation loads what it misses. Owned by the event loop.
  */
 public final class StateWarmer {
   private static final long PASS_INTERVAL_MILLIS = 1_000;
@@ -48,7 +47,6 @@ public final class StateWarmer {
   private final RaftHost host;
   private final ClusterView view;
   private final PartitionTable<PartitionReplica> replicas;
-  private final PartitionRouter router;
   private final StateCaches caches;
   private final BulkLoad bulkLoad;
   private final Set<Integer> partitionsWithViews = new HashSet<>();
@@ -60,29 +58,19 @@ public final class StateWarmer {
 
   private long passStartMillis;
 
-  /** In descending order of the claim to memory for views. */
-  private enum Role {
-    LEADER,
-    /** Wins the election if the leader fails. */
-    SUCCESSOR,
-    FOLLOWER
-  }
-
-  private record Target(PartitionReplica replica, Partition state, Team team, Role role) {}
+  private record Target(PartitionReplica replica, Partition state, Team team, ReplicaRole role) {}
 
   public StateWarmer(
       EventLoop loop,
       RaftHost host,
       ClusterView view,
       PartitionTable<PartitionReplica> replicas,
-      PartitionRouter router,
       StateCaches caches,
       BulkLoad bulkLoad) {
     this.loop = loop;
     this.host = host;
     this.view = view;
     this.replicas = replicas;
-    this.router = router;
     this.caches = caches;
     this.bulkLoad = bulkLoad;
     caches.indexes().setSpareItemEvictor(this::discardSpareViews);
@@ -148,8 +136,8 @@ public final class StateWarmer {
     visitedEpochs = new HashMap<>();
     List<Target> due = new ArrayList<>();
     for (PartitionReplica replica : replicas.values()) {
-      Role role = getRole(replica);
-      if (role == Role.LEADER) {
+      ReplicaRole role = getRole(replica);
+      if (role == ReplicaRole.LEADER) {
         partitionsWithViews.add(replica.partition);
       }
       for (Team team : replica.getState().getTeams()) {
@@ -220,18 +208,13 @@ public final class StateWarmer {
         : copies.getLast().getAdmission().epoch();
   }
 
-  private Role getRole(PartitionReplica replica) {
-    if (replica.isLeader()) {
-      return Role.LEADER;
-    }
-    return router.listNodes(replica.partition).indexOf(view.getLocalNode()) == 1
-        ? Role.SUCCESSOR
-        : Role.FOLLOWER;
+  private ReplicaRole getRole(PartitionReplica replica) {
+    return ReplicaRole.of(replica, view);
   }
 
   /** Discards the views of one follower, so that no leader's view loses history for them. */
   private boolean discardSpareViews() {
-    PartitionReplica follower = findViewsBelow(Role.LEADER);
+    PartitionReplica follower = findViewsBelow(ReplicaRole.LEADER);
     if (follower == null) {
       return false;
     }
@@ -244,7 +227,7 @@ public final class StateWarmer {
    * Returns the replica with the least claim to its views, if that is less than that of {@code
    * role}.
    */
-  private @Nullable PartitionReplica findViewsBelow(Role role) {
+  private @Nullable PartitionReplica findViewsBelow(ReplicaRole role) {
     return replicas.values().stream()
         .filter(replica -> partitionsWithViews.contains(replica.partition))
         .max(Comparator.comparing(this::getRole))
@@ -253,11 +236,11 @@ public final class StateWarmer {
   }
 
   /** In a full cache, views displace those of later roles, and a leader's then old history. */
-  private boolean hasSpaceForViews(Role role) {
+  private boolean hasSpaceForViews(ReplicaRole role) {
     Cache indexes = caches.indexes();
     return indexes.isBelow(MAX_SPARE_FRACTION)
         || findViewsBelow(role) != null
-        || (role == Role.LEADER
+        || (role == ReplicaRole.LEADER
             && indexes.getItemCount() < indexes.getBudgetBytes() / WriteView.MIN_CHARGE_BYTES);
   }
 }
