@@ -31,7 +31,7 @@ final class BundleSchedulerTest {
   private static final int PATIENT_COUNT = 16;
 
   /** After so many rounds, bundles are outdated, but usable. */
-  private static final int OUTDATING_ROUND_COUNT = 25;
+  private static final int OUTDATING_ROUND_COUNT = 13;
 
   private final Scenario scenario =
       new Scenario(
@@ -88,16 +88,18 @@ final class BundleSchedulerTest {
     scenario.overloadNode(successor, 200_000);
     scenario.scheduler.runFor(65_000);
     writeRounds(OUTDATING_ROUND_COUNT);
-    scenario.scheduler.runFor(5_000);
+    // An overloaded follower postpones its entries for up to 30 s.
+    scenario.scheduler.runFor(35_000);
     assertThat(isOutdated(successor)).isTrue();
 
     writeRounds(OUTDATING_ROUND_COUNT);
-    scenario.scheduler.runFor(5_000);
+    scenario.scheduler.runFor(35_000);
     assertThat(isOutdated(successor)).isFalse();
   }
 
   @Test
   void formerLeaderKeepsItsBundlesUntilTheyAreOutdated() {
+    scenario.scheduler.runFor(1_000);
     transferLeadership(scenario.leader, follower);
     writeRounds(40);
     scenario.scheduler.runFor(5_000);
