@@ -50,6 +50,8 @@ final class CpuPressureSampler {
   private final SchedulerStatistics statistics;
   private final IntSupplier coreCount;
   private final LongSupplier processNanos;
+  private final LongSupplier probe;
+  private final List<Long> probeNanos = new ArrayList<>();
   private List<String> threadIds = List.of();
   private @Nullable Sample previous;
   private long sampleCount;
@@ -58,8 +60,12 @@ final class CpuPressureSampler {
   private long pausedNanos;
   private volatile CpuUsage usage = CpuUsage.UNKNOWN;
 
-  /** {@code processNanos} returns the CPU time of all threads. */
-  CpuPressureSampler(Path procDirectory, IntSupplier coreCount, LongSupplier processNanos) {
+  /**
+   * {@code processNanos} returns the CPU time of all threads, and {@code probe} that of fixed work.
+   */
+  CpuPressureSampler(
+      Path procDirectory, IntSupplier coreCount, LongSupplier processNanos, LongSupplier probe) {
+    this.probe = probe;
     statistics = new SchedulerStatistics(procDirectory);
     this.coreCount = coreCount;
     this.processNanos = processNanos;
@@ -72,9 +78,11 @@ final class CpuPressureSampler {
   void recordTick(long nowNanos) {
     pausedNanos += Math.max(0, nowNanos - lastTickNanos - MAX_TICK_NANOS);
     lastTickNanos = nowNanos;
+    probeNanos.add(probe.getAsLong());
     if (nowNanos >= nextSampleNanos) {
       nextSampleNanos = nowNanos + SAMPLE_INTERVAL_NANOS;
       recordSample(nowNanos);
+      probeNanos.clear();
     }
   }
 
@@ -120,7 +128,19 @@ final class CpuPressureSampler {
         toPermille(Math.min(coreCount.getAsInt(), usedNanos / elapsedNanos + idleCores)),
         saturation >= MIN_SATURATION
             || waitNanos >= Math.max(elapsedNanos, MIN_WAIT_RATIO * usedNanos),
-        toPermille(pausedFraction));
+        toPermille(pausedFraction),
+        averageProbeNanos());
+  }
+
+  /** Omits the slowest quarter, which interrupts have lengthened. */
+  private int averageProbeNanos() {
+    return (int)
+        probeNanos.stream()
+            .mapToLong(Long::longValue)
+            .sorted()
+            .limit(probeNanos.size() - probeNanos.size() / 4)
+            .average()
+            .orElse(0);
   }
 
   private static int toPermille(double fraction) {

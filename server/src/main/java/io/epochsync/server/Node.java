@@ -80,7 +80,8 @@ public final class Node implements AutoCloseable {
       new CpuPressureSampler(
           Path.of("/proc"),
           Runtime.getRuntime()::availableProcessors,
-          ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class)::getProcessCpuTime);
+          ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class)::getProcessCpuTime,
+          new CpuProbe()::measureNanos);
   private volatile Supplier<Readiness> readiness = () -> Readiness.createWaiting("the node starts");
   private volatile boolean isWarmUpPending;
 

@@ -16,7 +16,7 @@ final class CpuPressureSamplerTest {
   @Test
   void countsRunningAndWaitingRequestThreadsAgainstTheCoresThatWereNotStolen(@TempDir Path proc)
       throws IOException {
-    CpuPressureSampler sampler = new CpuPressureSampler(proc, () -> 4, () -> 0);
+    CpuPressureSampler sampler = new CpuPressureSampler(proc, () -> 4, () -> 0, () -> 0);
     writeStatistics(proc, 1, 0);
     sampler.recordTick(0);
     writeStatistics(proc, 2, 0);
@@ -31,14 +31,14 @@ final class CpuPressureSamplerTest {
   @Test
   void availableCoresAreTheUsedAndTheIdleOnes(@TempDir Path proc) throws IOException {
     CpuUsage confined = sampleUsage(proc, 1, CpuPressureSampler.TICK_MILLIS);
-    assertThat(confined).isEqualTo(new CpuUsage(1_000, 1_000, true, 0));
+    assertThat(confined).isEqualTo(new CpuUsage(1_000, 1_000, true, 0, 0));
     assertThat(sampleUsage(proc, 4, CpuPressureSampler.TICK_MILLIS))
-        .isEqualTo(new CpuUsage(250, 2_600, false, 0));
+        .isEqualTo(new CpuUsage(250, 2_600, false, 0, 0));
   }
 
   @Test
   void idleCoresCountAsFarAsTheHypervisorWouldLeaveThem(@TempDir Path proc) throws IOException {
-    CpuPressureSampler sampler = new CpuPressureSampler(proc, () -> 4, () -> 0);
+    CpuPressureSampler sampler = new CpuPressureSampler(proc, () -> 4, () -> 0, () -> 0);
     writeStatistics(proc, 1, 0);
     sampler.recordTick(0);
     writeStatistics(proc, 2, 200_000);
@@ -49,8 +49,21 @@ final class CpuPressureSamplerTest {
   }
 
   @Test
+  void probeTimeOmitsInterruptedProbes(@TempDir Path proc) throws IOException {
+    AtomicLong probeCount = new AtomicLong();
+    CpuPressureSampler sampler =
+        new CpuPressureSampler(
+            proc, () -> 4, () -> 0, () -> probeCount.incrementAndGet() % 5 == 0 ? 900_000 : 50_000);
+    writeStatistics(proc, 1, 0);
+    for (long millis = 0; millis <= 500; millis += CpuPressureSampler.TICK_MILLIS) {
+      sampler.recordTick(1_000_000 * millis);
+    }
+    assertThat(sampler.getUsage().probeNanos()).isEqualTo(50_000);
+  }
+
+  @Test
   void lateTicksArePauses(@TempDir Path proc) throws IOException {
-    assertThat(sampleUsage(proc, 4, 125)).isEqualTo(new CpuUsage(250, 2_600, true, 800));
+    assertThat(sampleUsage(proc, 4, 125)).isEqualTo(new CpuUsage(250, 2_600, true, 800, 0));
   }
 
   /** Returns the usage after 0.5 s of a process that has only the request threads. */
@@ -58,7 +71,7 @@ final class CpuPressureSamplerTest {
       throws IOException {
     AtomicLong millis = new AtomicLong();
     CpuPressureSampler sampler =
-        new CpuPressureSampler(proc, () -> coreCount, () -> 600_000 * millis.get());
+        new CpuPressureSampler(proc, () -> coreCount, () -> 600_000 * millis.get(), () -> 0);
     for (; millis.get() <= 500; millis.addAndGet(tickMillis)) {
       writeStatistics(proc, millis.get() / 1e3, 0);
       sampler.recordTick(1_000_000 * millis.get());
@@ -68,7 +81,7 @@ final class CpuPressureSamplerTest {
 
   @Test
   void reportsZeroWithoutStatistics(@TempDir Path proc) {
-    CpuPressureSampler sampler = new CpuPressureSampler(proc, () -> 4, () -> 0);
+    CpuPressureSampler sampler = new CpuPressureSampler(proc, () -> 4, () -> 0, () -> 0);
     sampler.recordTick(0);
     sampler.recordTick(SECOND_NANOS);
     assertThat(sampler.getUsage().pressurePermille()).isZero();

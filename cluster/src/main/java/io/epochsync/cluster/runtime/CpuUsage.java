@@ -8,9 +8,14 @@ package io.epochsync.cluster.runtime;
  * @param availableMillicores the cores that the process has used, and those that it has left idle
  * @param isSaturated whether it needs all of them
  * @param pausedPermille the share of the time in which the process was stopped
+ * @param probeNanos the CPU time of a piece of work that is the same on all nodes
  */
 public record CpuUsage(
-    int pressurePermille, int availableMillicores, boolean isSaturated, int pausedPermille) {
+    int pressurePermille,
+    int availableMillicores,
+    boolean isSaturated,
+    int pausedPermille,
+    int probeNanos) {
   /** The usage of a node that cannot measure it. */
-  public static final CpuUsage UNKNOWN = new CpuUsage(0, 0, false, 0);
+  public static final CpuUsage UNKNOWN = new CpuUsage(0, 0, false, 0, 0);
 }

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 final class LeaderShareTest {
   private static final int PARTITION_COUNT = 64;
   private static final int USUAL_MILLICORES = 2_800;
+  private static final int USUAL_PROBE_NANOS = 50_000;
 
   private final TestCluster cluster = new TestCluster(1, 12, 3, PARTITION_COUNT, 3).formCluster();
 
@@ -51,6 +52,16 @@ final class LeaderShareTest {
   }
 
   @Test
+  void slowerCoresCountLikeFewerCores() {
+    TestNode node = cluster.getNode(3);
+    node.setCpuUsage(
+        new CpuUsage(900, USUAL_MILLICORES * 9 / 10, true, 50, USUAL_PROBE_NANOS * 3 / 2));
+    cluster.runFor(5_000);
+
+    assertShares(List.of(node));
+  }
+
+  @Test
   void leadersOfALostZoneSpreadEvenly() {
     List<TestNode> lostNodes = IntStream.of(0, 3, 6, 9).mapToObj(cluster::getNode).toList();
     lostNodes.forEach(TestNode::killProcess);
@@ -83,7 +94,8 @@ final class LeaderShareTest {
   }
 
   private static void setSpeed(TestNode node, double speed) {
-    node.setCpuUsage(new CpuUsage(900, (int) (speed * USUAL_MILLICORES), true, 50));
+    node.setCpuUsage(
+        new CpuUsage(900, (int) (speed * USUAL_MILLICORES), true, 50, USUAL_PROBE_NANOS));
   }
 
   private static int countLeaders(TestNode node) {

@@ -117,7 +117,7 @@ final class TestNode implements DataPlane {
   }
 
   void setCpuPressure(IntSupplier permille) {
-    cpuUsage = () -> new CpuUsage(permille.getAsInt(), 4_000, false, 0);
+    cpuUsage = () -> new CpuUsage(permille.getAsInt(), 4_000, false, 0, 0);
   }
 
   void setCpuUsage(CpuUsage usage) {

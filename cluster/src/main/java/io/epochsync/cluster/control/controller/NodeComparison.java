@@ -59,6 +59,7 @@ final class NodeComparison {
     }
   }
 
+  private final long medianProbeNanos;
   private final long medianMillicores;
   private final long medianPausedPermille;
   private final long medianPressurePermille;
@@ -68,12 +69,12 @@ final class NodeComparison {
   private final Map<Integer, Long> roundTripsByNode = new HashMap<>();
 
   NodeComparison(List<NodeReport> reports) {
-    medianMillicores =
-        computeUpperMedian(reports, report -> report.pressure().cpu().availableMillicores());
     medianPausedPermille =
         -computeUpperMedian(reports, report -> -report.pressure().cpu().pausedPermille());
     medianPressurePermille =
         computeUpperMedian(reports, report -> report.pressure().cpu().pressurePermille());
+    medianProbeNanos = computeUpperMedian(reports, report -> report.pressure().cpu().probeNanos());
+    medianMillicores = computeUpperMedian(reports, report -> weighCores(report.pressure().cpu()));
     for (NodeReport report : reports) {
       reportsByNode.put(report.descriptor().id(), report);
       for (NodePressure.RoundTrip roundTrip : report.pressure().roundTrips()) {
@@ -110,7 +111,7 @@ final class NodeComparison {
 
   /** A node that does not need all its cores gets no lower speed. */
   private Sample compareCores(CpuUsage cpu, double speed) {
-    double ratio = (cpu.availableMillicores() + 1.0) / (medianMillicores + 1);
+    double ratio = (weighCores(cpu) + 1.0) / (medianMillicores + 1);
     if (ratio >= 1 || cpu.equals(CpuUsage.UNKNOWN)) {
       return Sample.NORMAL;
     }
@@ -119,9 +120,22 @@ final class NodeComparison {
         1,
         String.format(
             Locale.ROOT,
-            "it gets %.1f cores, and its peers %.1f",
+            "it gets %.1f cores at %.0f%% of the usual rate, and its peers %.1f",
             cpu.availableMillicores() / 1e3,
+            100 * computeCoreRate(cpu),
             medianMillicores / 1e3));
+  }
+
+  /** Returns the available millicores, in those of the median node. */
+  private long weighCores(CpuUsage cpu) {
+    return Math.round(cpu.availableMillicores() * computeCoreRate(cpu));
+  }
+
+  /** A node's own threads also share cores, so the cores of idle nodes are no standard. */
+  private double computeCoreRate(CpuUsage cpu) {
+    return medianPressurePermille < MIN_PRESSURE_PERMILLE
+        ? 1
+        : (medianProbeNanos + 1.0) / (cpu.probeNanos() + 1);
   }
 
   private Sample comparePauses(CpuUsage cpu) {
@@ -138,8 +152,8 @@ final class NodeComparison {
   }
 
   /**
-   * This covers slower processors and busier partitions. The pressure is that with the node's
-   * current leaders, so the sample corrects {@code speed}.
+   * This covers slower memory and busier partitions. The pressure is that with the node's current
+   * leaders, so the sample corrects {@code speed}.
    */
   private Sample comparePressure(CpuUsage cpu, double speed) {
     double ratio = (cpu.pressurePermille() + 1.0) / (medianPressurePermille + 1);
