@@ -22,6 +22,12 @@ public interface RaftGroup {
   CompletableFuture<Object> propose(byte[] payload);
 
   /**
+   * Runs {@code task} just before a busy node sends its next frames, which then carry the entries
+   * that it proposes. Returns false, and does not run it, if no frame waits for a sync.
+   */
+  boolean runBeforeNextFrames(Runnable task);
+
+  /**
    * Completes if a majority confirms, after this call, that this replica leads. The state machine
    * has then applied every entry that was committed before the call. Concurrent calls are batched.
    */

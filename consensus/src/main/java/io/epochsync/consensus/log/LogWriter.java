@@ -165,6 +165,15 @@ final class LogWriter {
     return OptionalLong.of(getEndLocation() - 1);
   }
 
+  /** Returns whether a sync is pending. {@code caller} will be told of the first one. */
+  synchronized boolean subscribeToNextSync(WriteAheadLog caller) {
+    Batch batch = unsyncedBatches.peek();
+    if (batch != null) {
+      batch.addShard(caller);
+    }
+    return batch != null;
+  }
+
   boolean isDiskFull() {
     return isWriteBlocked || isSpaceLow;
   }

@@ -37,6 +37,8 @@ public final class WriteAheadLog {
   private final LogWriter writer;
   private final SortedMap<Integer, GroupLog> groups = new TreeMap<>();
   private final Deque<SyncWaiter> syncWaiters = new ArrayDeque<>();
+  private final Deque<Runnable> frameTasks = new ArrayDeque<>();
+  private EventLoop.Timer frameTimer = () -> {};
   private Runnable syncListener = () -> {};
   private long syncedLocation;
   private long cachedBytes;
@@ -121,6 +123,27 @@ public final class WriteAheadLog {
             location -> syncWaiters.add(new SyncWaiter(location, future)),
             () -> future.complete(null));
     return future;
+  }
+
+  /** Returns whether the node's next frames wait for the end of a sync; see {@link SyncCycle}. */
+  public boolean isPacingFrames() {
+    return writer.cycle.getMaxFrameIntervalMillis() > 0;
+  }
+
+  /**
+   * Runs {@code task} at the end of the next sync, before the frames that follow it, or when those
+   * stop waiting for a slow sync. Returns false, and does not run it, if no frame waits for a sync.
+   */
+  public boolean runBeforeNextFrames(Runnable task) {
+    if (frameTasks.isEmpty()) {
+      long timeoutMillis = writer.cycle.getMaxFrameIntervalMillis();
+      if (timeoutMillis == 0 || !writer.subscribeToNextSync(this)) {
+        return false;
+      }
+      frameTimer = loop.schedule(timeoutMillis, this::runFrameTasks);
+    }
+    frameTasks.add(task);
+    return true;
   }
 
   public boolean isDiskFull() {
@@ -281,8 +304,19 @@ public final class WriteAheadLog {
     while (!syncWaiters.isEmpty() && isSynced(syncWaiters.element().location())) {
       syncWaiters.remove().future().complete(null);
     }
-    // The flush of the released messages is already queued.
-    loop.executeAfterBatch(writer.cycle::finishShard);
+    loop.executeAfterBatch(
+        () -> {
+          runFrameTasks();
+          // The flush of their messages, and of those that the sync has released, is queued.
+          loop.executeAfterBatch(writer.cycle::finishShard);
+        });
+  }
+
+  private void runFrameTasks() {
+    frameTimer.cancel();
+    List<Runnable> tasks = List.copyOf(frameTasks);
+    frameTasks.clear();
+    tasks.forEach(Runnable::run);
   }
 
   <T> void runOrHalt(

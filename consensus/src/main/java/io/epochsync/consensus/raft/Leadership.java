@@ -143,8 +143,9 @@ final class Leadership {
   }
 
   /**
-   * Lets the followers have all entries. Entries wait for the start of the leader's own write,
-   * which their commit needs anyway, so that one frame carries those of all groups.
+   * Lets the followers have all entries. Unless the sync cycle paces the frames, entries wait for
+   * the start of the leader's own write, which their commit needs anyway, so that one frame carries
+   * those of all groups.
    */
   void releaseEntries() {
     releasedIndex = log.getLastIndex();
@@ -217,7 +218,9 @@ final class Leadership {
   }
 
   private CompletableFuture<Object> awaitLastEntry(int bytes) {
-
+    if (context.wal().isPacingFrames()) {
+      releaseEntries();
+    }
     return pending.addProposal(log.getLastIndex(), bytes, context.getActiveMillis());
   }
 

@@ -82,6 +82,11 @@ final class Replica implements RaftReplica, EntryApplier.Listener {
   }
 
   @Override
+  public boolean runBeforeNextFrames(Runnable task) {
+    return context.wal().runBeforeNextFrames(task);
+  }
+
+  @Override
   public CompletableFuture<Void> confirmLeadership() {
     return callAsLeader(Leadership::confirmLeadership);
   }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochsync.consensus.ConsensusConfig;
 import java.util.LongSummaryStatistics;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -59,6 +60,49 @@ final class SyncCycleTest {
     cluster.await(cluster.read(leader, 0));
 
     assertThat(cluster.scheduler.getTimeMillis() - startMillis).isLessThan(3 * INTERVAL_MILLIS);
+  }
+
+  @Test
+  void deferredProposalLeavesWithTheNextFrames() {
+    cluster.nodes.forEach(node -> node.machine.getLoop().setSyncDelayMillis(6));
+    LongSummaryStatistics deferredMillis = new LongSummaryStatistics();
+    TestNode leader = cluster.getNode(0);
+    for (int index = 0; index < DURATION_MILLIS; index++) {
+      int group = index % GROUP_COUNT;
+      cluster.propose(cluster.getNode(group % 3), group, "entry");
+      leader
+          .getReplica(0)
+          .runBeforeNextFrames(
+              () -> {
+                long startMillis = cluster.scheduler.getTimeMillis();
+                cluster
+                    .propose(leader, 0, "deferred entry")
+                    .thenRun(
+                        () ->
+                            deferredMillis.accept(cluster.scheduler.getTimeMillis() - startMillis));
+              });
+      cluster.scheduler.runFor(1);
+    }
+
+    assertThat(deferredMillis.getCount()).isGreaterThan(DURATION_MILLIS * 9 / 10);
+    // A wait for the leader's own sync would add one interval.
+    assertThat(deferredMillis.getAverage()).isLessThan(1.8 * INTERVAL_MILLIS);
+  }
+
+  @Test
+  void deferredTaskDoesNotWaitForASlowSync() {
+    proposeEntries();
+    TestNode leader = cluster.getNode(0);
+    leader.machine.getLoop().setSyncDelayMillis(1_500);
+    for (int group = 0; group < GROUP_COUNT; group++) {
+      cluster.propose(cluster.getNode(group % 3), group, "entry that the node must sync");
+    }
+    AtomicBoolean hasRun = new AtomicBoolean();
+
+    assertThat(leader.getReplica(0).runBeforeNextFrames(() -> hasRun.set(true))).isTrue();
+    cluster.scheduler.runFor(2 * INTERVAL_MILLIS);
+
+    assertThat(hasRun).isTrue();
   }
 
   /** Proposes one entry in each millisecond. */

@@ -1,12 +1,15 @@
 package io.epochsync.cluster.data.admission;
 
+import io.epochsync.cluster.runtime.LatencySamples;
+import java.util.List;
+
 /**
  * The bytes of bulk writes that a shard parses or commits at a time. On a busy shard, the scheduler
  * starts bulk writes only as fast as they are applied, so this limit bounds the queues elsewhere:
  * in the log, the peer links and slower nodes. Live writes commit behind those, so it grows while a
- * backlog waits and live writes are fast, and shrinks otherwise. Its latency target rises with the
- * fastest recent commit, because no limit shortens the round trip between distant replicas. See
- * journal/push-admission.md. Owned by the event loop.
+ * backlog waits and live writes are fast, and shrinks otherwise. No limit shortens a round trip or
+ * a sync, so "fast" is relative to the latency without a backlog. See journal/push-admission.md.
+ * Owned by the event loop.
  */
 final class BulkLimit {
   static final long MIN_BYTES = 32 << 10;
@@ -17,30 +20,42 @@ final class BulkLimit {
   /** A long backlog can always have this much, which a saturated node commits in about 150 ms. */
   static final long BACKLOG_BYTES = 320 << 10;
 
-  /**
-   * The target for the median latency of live pushes. Batching alone takes a busy node over half of
-   * it, and with a target below that, cores are idle while pushes wait.
-   */
-  private static final long TARGET_DELAY_MILLIS = 75;
-
   /** A backlog is long if it waits for longer, which is less than half of a push's timeout. */
   static final long TARGET_WAIT_MILLIS = 8_000;
+
+  /** What a shard can commit in a millisecond. A long backlog gets it for the base latency. */
+  private static final long BYTES_PER_MILLISECOND = 4 << 10;
+
+  /** The least target for the median latency of live pushes. A lower one leaves cores idle. */
+  private static final long MIN_TARGET_MILLIS = 75;
+
+  /** The latency that bulk writes may always add to the base. */
+  private static final long ADDED_LATENCY_MILLIS = 45;
 
   /** Without samples for this long, the node has no live pushes. */
   private static final long LIVE_PUSH_MEMORY_MILLIS = 2_000;
 
-  /** The base latency is that of the fastest commit in this period or in the previous one. */
-  private static final long BASE_PERIOD_MILLIS = 30_000;
+  /** The weight of one step's median in {@link #recentMillis}. */
+  private static final double SMOOTHING_FACTOR = 0.125;
 
   private static final double STEP = 1.25;
 
+  private final LatencySamples latencies = new LatencySamples();
   private double limitBytes = MIN_BYTES;
+
+  /** The limit at the start of the current step. */
+  private long stepBytes = MAX_BYTES;
+
   private long lastLivePushMillis = Long.MIN_VALUE / 2;
-  private long basePeriodStartMillis = Long.MIN_VALUE / 2;
-  private long periodMinCommitMillis;
-  private long baseMillis;
-  private int fastCount;
-  private int slowCount;
+
+  /**
+   * The moving average of the steps' median latencies, or NaN before the first under a small limit.
+   */
+  private double recentMillis = Double.NaN;
+
+  /** The least value of {@link #recentMillis} since the last step without a backlog, or 0. */
+  private double baseMillis;
+
   private boolean areLivePushesSlow;
   private boolean hasLivePushes;
 
@@ -52,26 +67,10 @@ final class BulkLimit {
     return hasLivePushes;
   }
 
-  /** Records that a log entry has committed {@code latencyMillis} after its proposal. */
-  void recordCommit(long nowMillis, long latencyMillis) {
-    if (nowMillis - basePeriodStartMillis >= BASE_PERIOD_MILLIS) {
-      boolean isConsecutive = nowMillis - basePeriodStartMillis < 2 * BASE_PERIOD_MILLIS;
-      baseMillis = isConsecutive ? periodMinCommitMillis : latencyMillis;
-      periodMinCommitMillis = latencyMillis;
-      basePeriodStartMillis = nowMillis;
-    }
-    periodMinCommitMillis = Math.min(periodMinCommitMillis, latencyMillis);
-    baseMillis = Math.min(baseMillis, latencyMillis);
-  }
-
   void recordLivePush(long nowMillis, long delayMillis) {
     lastLivePushMillis = nowMillis;
     hasLivePushes = true;
-    if (delayMillis > Math.max(TARGET_DELAY_MILLIS, 3 * baseMillis)) {
-      slowCount++;
-    } else {
-      fastCount++;
-    }
+    latencies.addSample(delayMillis);
   }
 
   /**
@@ -82,15 +81,30 @@ final class BulkLimit {
    */
   void adjustLimit(long nowMillis, long waitMillis, long drainMillis) {
     hasLivePushes = nowMillis - lastLivePushMillis < LIVE_PUSH_MEMORY_MILLIS;
-    if (fastCount + slowCount > 0) {
-      areLivePushesSlow = slowCount > fastCount;
-      fastCount = 0;
-      slowCount = 0;
+    List<Long> samples = latencies.takeSamples().stream().sorted().toList();
+    if (!samples.isEmpty()) {
+      long medianMillis = samples.get((samples.size() - 1) / 2);
+      updateBase(medianMillis, drainMillis > 0);
+      areLivePushesSlow =
+          medianMillis > Math.max(MIN_TARGET_MILLIS, baseMillis + ADDED_LATENCY_MILLIS);
     }
     boolean shouldGrow =
         drainMillis > 0 && (!areLivePushesSlow || waitMillis + drainMillis > TARGET_WAIT_MILLIS);
-    double maxBytes = areLivePushesSlow ? Math.max(BACKLOG_BYTES, limitBytes / STEP) : MAX_BYTES;
+    double backlogBytes = Math.clamp(baseMillis * BYTES_PER_MILLISECOND, BACKLOG_BYTES, MAX_BYTES);
+    double maxBytes = areLivePushesSlow ? Math.max(backlogBytes, limitBytes / STEP) : MAX_BYTES;
     limitBytes =
         Math.clamp(shouldGrow ? limitBytes * STEP : limitBytes / STEP, MIN_BYTES, maxBytes);
+    stepBytes = getBytes();
+  }
+
+  private void updateBase(long medianMillis, boolean hasBacklog) {
+    boolean isLimitSmall = stepBytes < 2 * MIN_BYTES;
+    if (!Double.isNaN(recentMillis)) {
+      recentMillis += SMOOTHING_FACTOR * (medianMillis - recentMillis);
+      baseMillis = isLimitSmall && !hasBacklog ? recentMillis : Math.min(baseMillis, recentMillis);
+    } else if (isLimitSmall) {
+      recentMillis = medianMillis;
+      baseMillis = medianMillis;
+    }
   }
 }

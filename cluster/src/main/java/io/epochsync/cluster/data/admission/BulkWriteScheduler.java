@@ -105,12 +105,6 @@ public final class BulkWriteScheduler {
     limit.recordLivePush(loop.getMonotonicMillis(), delayMillis);
   }
 
-  /** Records a log entry of any kind that was proposed at {@code proposalMillis}. */
-  public void recordCommit(long proposalMillis) {
-    long nowMillis = loop.getMonotonicMillis();
-    limit.recordCommit(nowMillis, nowMillis - proposalMillis);
-  }
-
   public int getUnparsedPushCount() {
     return unparsedPushCount;
   }

@@ -52,13 +52,14 @@ public final class CommandQueue {
   private static final int MAX_COMMAND_BYTES =
       RaftGroup.MAX_PAYLOAD_BYTES - MAX_ENTRY_WEIGHT - 1024;
 
-  /** Commands wait to share an entry while this many are uncommitted. */
+  /** Outside the sync cycle, commands wait to share an entry while this many are uncommitted. */
   private static final int BATCHING_ENTRY_COUNT = 2;
 
   /** If commits are slow, they wait only this long after the previous entry. */
   private static final long MAX_BATCHING_MILLIS = 20;
 
-  private static final int MAX_UNCOMMITTED_ENTRIES = 8;
+  /** One entry for each sync cycle, in a commit between distant replicas. */
+  private static final int MAX_UNCOMMITTED_ENTRIES = 32;
 
   /** The typical size of the IDs and the key that accompany record data. */
   private static final int IDENTIFIER_BYTES = 50;
@@ -340,6 +341,10 @@ public final class CommandQueue {
     if (isFlushScheduled || !canPropose()) {
       return;
     }
+    isFlushScheduled = replica.getGroup().runBeforeNextFrames(this::flushCommands);
+    if (isFlushScheduled) {
+      return;
+    }
     long delayMillis = getBatchingMillis();
     if (delayMillis <= 0) {
       isFlushScheduled = true;
@@ -356,7 +361,7 @@ public final class CommandQueue {
   }
 
   private void flushCommands() {
-    while (canPropose() && getBatchingMillis() <= 0) {
+    while (canPropose()) {
       proposeEntry();
     }
     isFlushScheduled = false;
@@ -398,8 +403,7 @@ public final class CommandQueue {
     if (commands.isEmpty()) {
       return;
     }
-    long proposalMillis = loop.getMonotonicMillis();
-    lastProposalMillis = proposalMillis;
+    lastProposalMillis = loop.getMonotonicMillis();
     byte[] payload = LogEntry.encode(writeLevel, timeMillis, commands);
     uncommittedCount++;
     CompletableFuture<Object> proposal = replica.getGroup().propose(payload);
@@ -411,7 +415,6 @@ public final class CommandQueue {
         loop,
         proposal,
         results -> {
-          bulkWrites.recordCommit(proposalMillis);
           finishEntry();
           for (int index = 0; index < proposed.size(); index++) {
             CommandResult result = (CommandResult) ((List<?>) results).get(index);

@@ -25,7 +25,7 @@ final class BulkLimitTest {
   void limitSettlesWhereLivePushesBecomeSlow() {
     for (int step = 0; step < 100; step++) {
       nowMillis += STEP_MILLIS;
-      limit.recordLivePush(nowMillis, limit.getBytes() > 200_000 ? 80 : 70);
+      limit.recordLivePush(nowMillis, limit.getBytes() > 200_000 ? 80 : 10);
       limit.adjustLimit(nowMillis, 500, 500);
     }
     assertThat(limit.getBytes()).isBetween(150_000L, 260_000L);
@@ -33,22 +33,23 @@ final class BulkLimitTest {
 
   /** The last column is the limit above which live pushes exceed their target. */
   @ParameterizedTest
-  @CsvSource({"2, 365000", "20, 275000", "60, 600000"})
-  void latencyTargetFollowsTheFastestCommit(long baseMillis, long expectedBytes) {
+  @CsvSource({"2, 365000", "20, 275000", "60, 250000", "200, 250000"})
+  void latencyTargetFollowsTheBaseLatency(long baseMillis, long expectedBytes) {
     settleLimit(baseMillis, 100);
 
     assertThat(limit.getBytes()).isCloseTo(expectedBytes, withinPercentage(30));
   }
 
   @Test
-  void fastestCommitIsForgottenWithinAMinute() {
+  void baseLatencyRisesOnlyWithoutABacklog() {
     settleLimit(2, 100);
-    settleLimit(110, 100);
+    settleLimit(110, 600);
     assertThat(limit.getBytes()).isEqualTo(BulkLimit.MIN_BYTES);
 
-    settleLimit(110, 600);
+    runWithoutBacklog(110);
+    settleLimit(110, 100);
 
-    assertThat(limit.getBytes()).isGreaterThan(200_000);
+    assertThat(limit.getBytes()).isGreaterThan(150_000);
   }
 
   @Test
@@ -65,7 +66,16 @@ final class BulkLimitTest {
   /** At the minimum limit, this backlog would take 96 s. */
   @Test
   void backlogDrainsAlthoughEveryCommitIsSlow() {
-    assertThat(drainBacklog(30 << 20, _ -> 100)).isLessThan(11_000);
+    assertThat(drainBacklog(30 << 20, _ -> 100)).isLessThan(10_000);
+  }
+
+  /** The latency exceeds its target at any limit, so only the backlog's share applies. */
+  @ParameterizedTest
+  @CsvSource({"10, 100", "200, 260"})
+  void longBacklogCoversTheBaseLatency(long baseMillis, long loadedMillis) {
+    runWithoutBacklog(baseMillis);
+
+    assertThat(drainBacklog(30 << 20, _ -> loadedMillis)).isLessThan(12_000);
   }
 
   @Test
@@ -81,12 +91,19 @@ final class BulkLimitTest {
     assertThat(limit.getBytes()).isEqualTo(BulkLimit.BACKLOG_BYTES);
   }
 
+  private void runWithoutBacklog(long latencyMillis) {
+    for (int step = 0; step < 50; step++) {
+      nowMillis += STEP_MILLIS;
+      limit.recordLivePush(nowMillis, latencyMillis);
+      limit.adjustLimit(nowMillis, 0, 0);
+    }
+  }
+
   /** Each 5,000 bytes of the limit delay live pushes by a millisecond. */
   private void settleLimit(long baseMillis, int stepCount) {
     for (int step = 0; step < stepCount; step++) {
       nowMillis += STEP_MILLIS;
       long delayMillis = baseMillis + limit.getBytes() / 5_000;
-      limit.recordCommit(nowMillis, step % 50 == 0 ? baseMillis : delayMillis);
       limit.recordLivePush(nowMillis, delayMillis);
       limit.adjustLimit(nowMillis, 500, 500);
     }
