@@ -59,6 +59,9 @@ final class ReaderBacklog {
   private int longPullCount;
   private int waitingPageCount;
 
+  /** Since this time, pages have waited and no build has ended. */
+  private long stallStartMillis;
+
   /** Oldest first. */
   private final Deque<Arrival> arrivals = new ArrayDeque<>();
 
@@ -119,8 +122,15 @@ final class ReaderBacklog {
     /** Counts the pull's next page until {@code build} ends, if the pull is in this backlog. */
     void trackBuild(CompletableFuture<?> build) {
       if (unsentEventCount > 0) {
-        waitingPageCount++;
-        var _ = build.whenComplete((_, _) -> waitingPageCount--);
+        if (waitingPageCount++ == 0) {
+          stallStartMillis = loop.getMonotonicMillis();
+        }
+        var _ =
+            build.whenComplete(
+                (_, _) -> {
+                  waitingPageCount--;
+                  stallStartMillis = loop.getMonotonicMillis();
+                });
       }
     }
 
@@ -193,12 +203,14 @@ final class ReaderBacklog {
 
   /**
    * Updates this shard's part of the node's backlog. Returns the work that the node must do until
-   * this backlog ends, with that of waiting pushes and of accepted readers.
+   * this backlog ends, with that of waiting pushes and of accepted readers. Builds that have
+   * stalled, for example on a slow disk, are expected to take as long again.
    */
   long measureNodeMicros() {
     arrivals.removeIf(arrival -> arrival.expiryMillis < loop.getMonotonicMillis());
     long micros =
         pullMicros
+            + (waitingPageCount == 0 ? 0 : 1_000 * (loop.getMonotonicMillis() - stallStartMillis))
             + arrivals.stream().mapToLong(arrival -> arrival.remainingMicros).sum()
             + (isOfResyncs() ? 0 : bulkWrites.getUnparsedPushCount() * MICROS_PER_BULK_PUSH);
     long totalMicros = nodeMicros.addAndGet(micros - publishedMicros);

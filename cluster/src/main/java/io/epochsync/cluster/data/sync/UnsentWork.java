@@ -38,6 +38,7 @@ final class UnsentWork {
 
   /** Records that the planned page waits for {@code build}. */
   void recordBuild(CompletableFuture<?> build) {
+    changes.trackBuild(build);
     states.trackBuild(build);
   }
 
