@@ -34,6 +34,9 @@ final class NodeSpeeds implements LeaderCapacity {
   /** A node with this multiple of the median pressure gets no leaders. */
   private static final double MAX_INTAKE_PRESSURE_RATIO = 1.5;
 
+  /** Below this pressure it still does, because it needs clients to compile their code. */
+  private static final int MIN_BUSY_PRESSURE_PERMILLE = 500;
+
   /** That pressure rises at once, and falls over about this many reports. */
   private static final int DECAY_REPORTS = 3;
 
@@ -72,8 +75,7 @@ final class NodeSpeeds implements LeaderCapacity {
         || node.getSpeed().isSlow()
         || node.pressurePermille
             >= Math.max(
-                NodeComparison.MIN_PRESSURE_PERMILLE,
-                MAX_INTAKE_PRESSURE_RATIO * medianPressurePermille)) {
+                MIN_BUSY_PRESSURE_PERMILLE, MAX_INTAKE_PRESSURE_RATIO * medianPressurePermille)) {
       return 0;
     }
     return isClusterIdle()
