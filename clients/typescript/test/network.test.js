@@ -54,16 +54,21 @@ it('returns to the node that has queued a request, without a backoff', () => {
   }
 });
 
-it('does not fail a sync that is queued for longer than retryTimeoutMillis', async (context) => {
-  const teams = context.mock.fn(DEFAULT_HANDLERS.teams);
-  teams.mock.mockImplementationOnce(() =>
-    Response.json({ code: 'queued' }, { status: 503, headers: { 'Retry-After': '1' } }),
-  );
-  const client = await openClient(context, { teams }, { retryTimeoutMillis: 500 });
+it('outlasts retryTimeoutMillis while it is queued, and names that time', async (context) => {
+  const queries = [];
+  const fetch = (url, request) => {
+    const { pathname, search } = new URL(url);
+    if (pathname.endsWith('/push') && queries.push(search) === 1) {
+      return Response.json({ code: 'queued' }, { status: 503, headers: { 'Retry-After': '1' } });
+    }
+    return DEFAULT_HANDLERS[pathname.split('/').at(-1)](request);
+  };
+  const client = await openClient(context, {}, { fetch, retryTimeoutMillis: 1000 });
+  await client.write(createEdit(PATIENT, 'visit', {}));
 
   await client.sync();
 
-  assert.equal(teams.mock.callCount(), 2);
+  assert.match(queries.join(), /^(,\?queuedSeconds=\d+)+$/);
 });
 
 for (const [description, headers] of [

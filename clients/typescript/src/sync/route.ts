@@ -99,6 +99,7 @@ export class Route {
     const replicas = error instanceof ApiError ? error.replicas : [];
     const retryAfterMillis = getRetryAfterMillis(error);
     if (isQueued(error)) {
+      this.topology.recordQueued();
       this.failureCount = 0;
       this.wasRedirected = false;
       this.stallStartMillis = undefined;

@@ -1,6 +1,9 @@
 /** How long a node that did not answer is tried last. */
 const UNRESPONSIVE_MILLIS = 60_000;
 
+/** A catch-up has ended this long after a node has last queued it. */
+const QUEUED_EXPIRY_MILLIS = 120_000;
+
 /** A team and the base URLs of its replicas, with the leader first. */
 export interface TeamRoute {
   readonly team: string;
@@ -12,6 +15,8 @@ export class Topology {
   hasTeamList = false;
   private replicasByTeam = new Map<string, readonly string[]>();
   private lastAnswerMillis = -Infinity;
+  private queuedStartMillis = 0;
+  private queuedEndMillis = -Infinity;
   private knownUrls: readonly string[];
   private readonly failureMillisByUrl = new Map<string, number>();
 
@@ -57,6 +62,22 @@ export class Topology {
 
   recordNoAnswer(baseUrl: string): void {
     this.failureMillisByUrl.set(baseUrl, this.getMonotonicMillis());
+  }
+
+  recordQueued(): void {
+    const nowMillis = this.getMonotonicMillis();
+    if (nowMillis >= this.queuedEndMillis) {
+      this.queuedStartMillis = nowMillis;
+    }
+    this.queuedEndMillis = nowMillis + QUEUED_EXPIRY_MILLIS;
+  }
+
+  /** Returns the query of a push or pull, by which a queued client keeps its position on any node. */
+  formatQueuedQuery(): string {
+    const nowMillis = this.getMonotonicMillis();
+    return nowMillis < this.queuedEndMillis
+      ? `?queuedSeconds=${Math.floor((nowMillis - this.queuedStartMillis) / 1000)}`
+      : '';
   }
 
   /** Returns `baseUrls` with the unresponsive nodes at the end, the latest failure last. */

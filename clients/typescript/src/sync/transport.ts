@@ -107,7 +107,7 @@ export class Transport {
     const { uploadMillis } = batch;
     const request = {
       baseUrl,
-      path: 'push',
+      path: `push${this.context.topology.formatQueuedQuery()}`,
       mediaType: PUSH_MEDIA_TYPE,
       body,
       history,
@@ -259,7 +259,7 @@ export class Transport {
     downloadMillis = 0,
     controller = new AbortController(),
   ): AsyncGenerator<Page[]> {
-    const path = `teams/${encodeURIComponent(team)}/pull`;
+    const path = `teams/${encodeURIComponent(team)}/pull${this.context.topology.formatQueuedQuery()}`;
     let getElapsedMillis = (): number => 0;
     const chunks = this.send(
       {

@@ -251,7 +251,7 @@ abstract class RequestLoop {
                 new Transport.Request(
                     method,
                     started.baseUrl,
-                    path,
+                    context.queueTime.addQuery(path),
                     accept,
                     body,
                     () -> hasToken ? started.getToken() : null,
@@ -268,6 +268,7 @@ abstract class RequestLoop {
     if (problem.canDependOnSize()) {
       reduceSize();
     }
+    context.queueTime.recordProblem(problem);
     pause(route.recordFailure(baseUrl, problem));
     observer.reportProblem(this, problem, isPermanent);
   }

@@ -3,6 +3,7 @@ package io.epochsync.client;
 import io.epochsync.client.routing.Backoff;
 import io.epochsync.client.routing.NodeHealth;
 import io.epochsync.client.routing.PeerWatcher;
+import io.epochsync.client.routing.QueueTime;
 import io.epochsync.client.routing.Route;
 import io.epochsync.client.runtime.Cancellable;
 import io.epochsync.client.store.LocalStore;
@@ -31,6 +32,7 @@ final class SyncContext {
   final Ownership ownership = new Ownership(this);
   final CatchUpProgress progress = new CatchUpProgress();
   final NodeHealth nodeHealth;
+  final QueueTime queueTime;
   final WatchSender watchSender;
   final PeerWatcher peerWatcher;
   final List<SyncListener> listeners = new CopyOnWriteArrayList<>();
@@ -66,6 +68,7 @@ final class SyncContext {
         new OfflineClock(runtime.scheduler(), store, config.maxOfflineDuration().toMillis());
     this.retentionClock = new RetentionClock(runtime.scheduler(), offlineClock);
     this.nodeHealth = new NodeHealth(runtime.scheduler()::getMonotonicMillis);
+    this.queueTime = new QueueTime(runtime.scheduler()::getMonotonicMillis);
     this.watchSender = new WatchSender(runtime.transport(), runtime.scheduler());
     this.peerWatcher = new PeerWatcher(watchSender);
     this.tokenSource = new TokenSource(this);

@@ -36,6 +36,8 @@ paths:
   /v1/push:
     post:
       operationId: pushMutations
+      parameters:
+        - $ref: "#/components/parameters/queuedSeconds"
       summary: Apply mutations, each atomically and at most once
       security: [{token: ["device"]}, {token: ["admin:write"]}]
       requestBody:
@@ -98,6 +100,8 @@ paths:
       - $ref: "#/components/parameters/team"
     post:
       operationId: pullPages
+      parameters:
+        - $ref: "#/components/parameters/queuedSeconds"
       summary: Read what follows a cursor
       description: Without a valid token, a valid cursor still gets its removals.
       security: [{token: ["device"]}]
@@ -1190,6 +1194,7 @@ components:
     index: {name: index, in: path, required: true, schema: {type: integer, minimum: 0, maximum: 255}}
     writeKey: {name: key, in: query, description: The write that has the descriptor if it is held or discarded., schema: {$ref: "#/components/schemas/Id"}}
     keyHash: {name: keyHash, in: query, description: The SHA-256 of the text of `encryptionKey`. Another attachment gets 404., schema: {type: string}}
+    queuedSeconds: {name: queuedSeconds, in: query, description: "The time since any node first answered `queued`.", schema: {type: integer, minimum: 0, maximum: 999999999}}
     node: {name: node, in: path, required: true, schema: {type: integer, minimum: 0}}
     idempotencyKey: {name: Idempotency-Key, in: header, description: A repeat with this key gets the original result., schema: {$ref: "#/components/schemas/Id"}}
     requestExpires: {name: Request-Expires, in: header, description: The request does not start after this time., schema: {$ref: "#/components/schemas/Time"}}

@@ -112,10 +112,7 @@ public final class MeasuredLoad {
                           Seeds.createRandom(
                               context.workload.seed(), Seeds.Purpose.LINK, tablet.plan.tablet()));
                   return new StormTablet(
-                      tablet,
-                      link,
-                      new ConnectionPool(bulkConnector, link, Integer.MAX_VALUE),
-                      tablet.encodeQueue());
+                      tablet, link, new ConnectionPool(bulkConnector, link), tablet.encodeQueue());
                 })
             .toList();
     int liveConnectionCount =

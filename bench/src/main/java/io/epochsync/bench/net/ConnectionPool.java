@@ -1,6 +1,7 @@
 package io.epochsync.bench.net;
 
 import io.epochsync.client.routing.PeerWatcher;
+import io.epochsync.client.routing.QueueTime;
 import io.epochsync.client.wire.Problem;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -14,6 +15,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keep-alive connections over one {@link Link}, with a limit for each node. Thread-safe. Its
@@ -27,6 +29,10 @@ public final class ConnectionPool implements AutoCloseable {
   private final Map<String, Node> nodes = new ConcurrentHashMap<>();
   private final Set<Channel> channels = ConcurrentHashMap.newKeySet();
   private final PeerWatcher peerWatcher = new PeerWatcher(this::sendWatch);
+
+  /** Null if many tablets share the pool. */
+  private final @Nullable QueueTime queueTime;
+
   private volatile boolean isClosed;
 
   private record Node(
@@ -37,6 +43,21 @@ public final class ConnectionPool implements AutoCloseable {
       AtomicLong unreachableMicros) {}
 
   public ConnectionPool(Connector connector, Link link, int maxConnectionsPerNode) {
+    this(connector, link, maxConnectionsPerNode, null);
+  }
+
+  /** Creates the pool of one tablet. */
+  public ConnectionPool(Connector connector, Link link) {
+    this(
+        connector,
+        link,
+        Integer.MAX_VALUE,
+        new QueueTime(() -> connector.getClock().getMicros() / 1000));
+  }
+
+  private ConnectionPool(
+      Connector connector, Link link, int maxConnectionsPerNode, @Nullable QueueTime queueTime) {
+    this.queueTime = queueTime;
     this.connector = connector;
     this.clock = connector.getClock();
     this.link = link;
@@ -69,8 +90,16 @@ public final class ConnectionPool implements AutoCloseable {
    */
   public Response exchange(
       String baseUrl, Request request, List<String> nodes, long silenceMillis) {
-    return exchange(
-        baseUrl, request, new NodeWatch(silenceMillis, () -> watchNode(baseUrl, nodes)));
+    NodeWatch watch = new NodeWatch(silenceMillis, () -> watchNode(baseUrl, nodes));
+    if (queueTime == null) {
+      return exchange(baseUrl, request, watch);
+    }
+    Response response =
+        exchange(baseUrl, request.withPath(queueTime.addQuery(request.path())), watch);
+    if (response.problem() != null) {
+      queueTime.recordProblem(response.problem());
+    }
+    return response;
   }
 
   /** As {@link #exchange(String, Request)}, but fails after a silence of {@code timeoutMillis}. */

@@ -33,6 +33,10 @@ public record Request(
         HttpMethod.POST, RequestEncoder.PUSH_PATH, token, PushCodec.MEDIA_TYPE, body, null);
   }
 
+  public Request withPath(String newPath) {
+    return new Request(method, newPath, token, contentType, body, pageStream);
+  }
+
   public static Request createJson(HttpMethod method, String path, String token, byte[] body) {
     return new Request(method, path, token, JSON, body, null);
   }

@@ -40,6 +40,10 @@ public final class RequestEncoder {
     return TEAMS_PATH + "/" + encodeSegment(team) + "/pull";
   }
 
+  public static boolean isPushOrPullPath(String path) {
+    return path.equals(PUSH_PATH) || (path.startsWith(TEAMS_PATH) && path.endsWith("/pull"));
+  }
+
   public static String getHeldPath(String patient) {
     return "/v1/patients/" + encodeSegment(patient) + "/held";
   }

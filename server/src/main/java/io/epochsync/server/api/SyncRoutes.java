@@ -63,10 +63,15 @@ final class SyncRoutes {
 
   List<Route> getRoutes() {
     return List.of(
-        Route.create("POST /v1/push", this::pushMutations, Permission.DEVICE, Permission.WRITE)
+        Route.create(
+                "POST /v1/push?queuedSeconds",
+                this::pushMutations,
+                Permission.DEVICE,
+                Permission.WRITE)
             .withOptions(Route.Option.CHECKS_HISTORY, Route.Option.DEFERS_LONG_WORK),
         Route.create("POST /v1/writes/status", this::readWriteStatuses, Permission.DEVICE),
-        Route.createGated("POST /v1/teams/{team}/pull", this::pullPages, Permission.DEVICE)
+        Route.createGated(
+                "POST /v1/teams/{team}/pull?queuedSeconds", this::pullPages, Permission.DEVICE)
             .withOptions(Route.Option.ACCEPTS_EXPIRED_TOKEN),
         Route.create("GET /v1/teams", this::listTeams, Permission.DEVICE),
         Route.create(

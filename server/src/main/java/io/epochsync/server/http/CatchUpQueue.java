@@ -3,7 +3,9 @@ package io.epochsync.server.http;
 import io.epochsync.cluster.api.Caller;
 import io.epochsync.protocol.ApiException;
 import java.util.LinkedHashMap;
+import java.util.NavigableMap;
 import java.util.SequencedMap;
+import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +33,8 @@ final class CatchUpQueue {
 
   private static final double RATE_WINDOW_MILLIS = 5_000;
 
+  private static final int MAX_RECORDED_SECONDS = 600;
+
   private final int maxActiveCount;
   private final long maxDeviceCount;
   private final LongSupplier clockMillis;
@@ -38,6 +42,7 @@ final class CatchUpQueue {
   /** Ordered by the time of their last requests. */
   private final SequencedMap<DeviceKey, Device> devices = new LinkedHashMap<>();
 
+  private final NavigableMap<Long, Long> firstSequenceBySecond = new TreeMap<>();
   private int activeCount;
   private long nextSequence;
 
@@ -72,8 +77,9 @@ final class CatchUpQueue {
     this.clockMillis = clockMillis;
   }
 
-  Permit createPermit(Caller caller) {
-    return new Permit(caller);
+  /** {@code queuedMillis} is how long ago any node has queued the device, or 0. */
+  Permit createPermit(Caller caller, long queuedMillis) {
+    return new Permit(caller, queuedMillis);
   }
 
   synchronized int getActiveCount() {
@@ -85,7 +91,7 @@ final class CatchUpQueue {
     return nextSequence - dequeuedCount;
   }
 
-  private synchronized Device startRequest(Caller caller, boolean skipsQueue) {
+  private synchronized Device startRequest(Caller caller, long queuedMillis, boolean skipsQueue) {
     long nowMillis = clockMillis.getAsLong();
     updateRate(nowMillis);
     if (getWaitingCount() == 0) {
@@ -94,7 +100,8 @@ final class CatchUpQueue {
     DeviceKey key = new DeviceKey(caller.user(), caller.device());
     // The page with its removals has given a waiting device a new cursor.
     boolean isExempt = skipsQueue && !devices.containsKey(key);
-    Device device = devices.computeIfAbsent(key, _ -> new Device(nextSequence++));
+    Device device =
+        devices.computeIfAbsent(key, _ -> new Device(assignSequence(nowMillis, queuedMillis)));
     devices.putLast(key, device);
     device.lastRequestMillis = nowMillis;
     if (device.requestCount == 0) {
@@ -107,6 +114,20 @@ final class CatchUpQueue {
     }
     device.requestCount++;
     return device;
+  }
+
+  /** A device from another node's queue shares the number of one that came here at its time. */
+  private long assignSequence(long nowMillis, long queuedMillis) {
+    firstSequenceBySecond.putIfAbsent(Math.floorDiv(nowMillis, 1_000), nextSequence);
+    if (firstSequenceBySecond.size() > MAX_RECORDED_SECONDS) {
+      firstSequenceBySecond.pollFirstEntry();
+    }
+    long sequence = nextSequence++;
+    return queuedMillis == 0
+        ? sequence
+        : firstSequenceBySecond
+            .ceilingEntry(Math.floorDiv(nowMillis - queuedMillis, 1_000))
+            .getValue();
   }
 
   private void requireTurn(Device device, boolean hasPrecedence, long nowMillis) {
@@ -159,12 +180,14 @@ final class CatchUpQueue {
   /** The part of one request in its device's catch-up. It is acquired at most once. Thread-safe. */
   final class Permit {
     private final Caller caller;
+    private final long queuedMillis;
     private @Nullable Device device;
     private boolean isReleased;
     private boolean wasRequested;
 
-    private Permit(Caller caller) {
+    private Permit(Caller caller, long queuedMillis) {
       this.caller = caller;
+      this.queuedMillis = queuedMillis;
     }
 
     /**
@@ -176,7 +199,7 @@ final class CatchUpQueue {
       wasRequested = true;
       try {
         if (device == null && !isReleased) {
-          device = startRequest(caller, skipsQueue);
+          device = startRequest(caller, queuedMillis, skipsQueue);
         }
         return null;
       } catch (ApiException refusal) {

@@ -22,6 +22,7 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -300,10 +301,13 @@ final class Exchange {
     if (route.isAdminChange()) {
       prepareCall(CallHeaders.parse(head.headers()));
     }
+    long queuedMillis = parseQueuedMillis(match);
     if (principal != null) {
       reservation = server.admission().admitRequest(principal);
       catchUpPermit =
-          principal.isDeviceOnly() ? server.catchUps().createPermit(principal.caller()) : null;
+          principal.isDeviceOnly()
+              ? server.catchUps().createPermit(principal.caller(), queuedMillis)
+              : null;
       connection.markBusy();
     }
     return new AdmittedRequest(
@@ -313,6 +317,15 @@ final class Exchange {
         head.headers().get(HttpHeaderNames.CONTENT_TYPE, ""),
         isGated ? head.headers().get(PullRequest.CLIENT_HEADER) : null,
         (int) declaredBytes);
+  }
+
+  private static long parseQueuedMillis(Router.Match match) {
+    List<String> values = match.query().get("queuedSeconds");
+    if (values != null && !values.getFirst().matches("[0-9]{1,9}")) {
+      throw new ApiException(
+          ErrorCode.INVALID_REQUEST, "queuedSeconds must be an integer from 0 to 999999999");
+    }
+    return values == null ? 0 : 1_000 * Long.parseLong(values.getFirst());
   }
 
   private void requireHistory(@Nullable String historyId) {

@@ -53,6 +53,19 @@ class CatchUpQueueTest {
   }
 
   @Test
+  void countsTheTimeInAnotherNodesQueue() {
+    List<CatchUpQueue.Permit> active = fillQueue();
+    nowMillis += 10_000;
+    assertThat(createPermit(4).tryAcquire(false)).isNotNull();
+    nowMillis += 10_000;
+    assertThat(createPermit(5).tryAcquire(false)).isNotNull();
+    active.getFirst().release();
+
+    assertThat(createPermit(6, 5_000).tryAcquire(false)).isNotNull();
+    assertThat(createPermit(7, 15_000).tryAcquire(false)).isNull();
+  }
+
+  @Test
   void doesNotWaitForDevicesThatHaveGone() {
     List<CatchUpQueue.Permit> active = fillQueue();
     IntStream.range(4, 100).forEach(index -> createPermit(index).tryAcquire(false));
@@ -117,6 +130,11 @@ class CatchUpQueueTest {
   }
 
   private CatchUpQueue.Permit createPermit(int device) {
-    return queue.createPermit(new Caller("nurse", "tablet-" + device, true, Long.MAX_VALUE));
+    return createPermit(device, 0);
+  }
+
+  private CatchUpQueue.Permit createPermit(int device, long queuedMillis) {
+    return queue.createPermit(
+        new Caller("nurse", "tablet-" + device, true, Long.MAX_VALUE), queuedMillis);
   }
 }
