@@ -31,6 +31,7 @@ import io.epochsync.core.store.StoreProvider;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -180,6 +181,11 @@ final class CachedClusterView implements ClusterView {
   @Override
   public long getHeartbeatMillis() {
     return state.scaleConfig(config).heartbeatMillis();
+  }
+
+  @Override
+  public List<Integer> listHosts(int partition) {
+    return Objects.requireNonNullElseGet(state.findHosts(partition), this::getNodes);
   }
 
   @Override

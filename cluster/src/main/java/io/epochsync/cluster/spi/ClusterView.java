@@ -58,6 +58,9 @@ public interface ClusterView {
   /** Returns the interval at which this node reports to the controller, and gets its hints. */
   long getHeartbeatMillis();
 
+  /** Returns the nodes that may ever have had a replica of {@code partition}. */
+  List<Integer> listHosts(int partition);
+
   /** Returns the committed feature level, which every node supports. */
   int getFeatureLevel();
 

@@ -4,6 +4,7 @@ import io.epochsync.core.access.AccessRequest;
 import io.epochsync.core.access.Target;
 import io.epochsync.core.directory.Directory;
 import io.epochsync.core.directory.Purge;
+import io.epochsync.core.directory.PurgeLedger;
 import io.epochsync.core.export.BackupCatalog;
 import io.epochsync.core.export.RestoreItem;
 import io.epochsync.core.message.HandoffKey;
@@ -276,6 +277,10 @@ public sealed interface Command {
   /** Replaces the list of nodes whose old disks have brought erased data back. */
   @Tag(0x0EF1)
   record SetOldDisks(List<Integer> nodes) implements Command {}
+
+  /** Replaces the list of nodes that have not recorded the latest sweeps, and need not have. */
+  @Tag(0x5EE9)
+  record SetSweepExemptions(List<PurgeLedger.Exemption> exemptions) implements Command {}
 
   /** Records the pulls that a replica has served recently. */
   @Tag(0x70DD)

@@ -71,6 +71,7 @@ public final class PurgeLedger {
 
   private long purgeCount;
   private List<Integer> oldDiskNodes = List.of();
+  private List<Exemption> exemptions = List.of();
 
   private record Key(String text) {
     RowValue<Key> toValue() {
@@ -80,7 +81,12 @@ public final class PurgeLedger {
 
   private record Head(long purgeCount) {}
 
-  private record OldDisks(List<Integer> nodes) {}
+  private record OldDisks(List<Integer> nodes, @Nullable List<Exemption> exemptions) {}
+
+  /**
+   * A node that has not recorded the sweeps after {@code purgeCounts}, none of which concerned it.
+   */
+  public record Exemption(int node, List<Long> purgeCounts) {}
 
   PurgeLedger(CachedStore store) {
     this.store = store;
@@ -102,10 +108,27 @@ public final class PurgeLedger {
 
   public void setOldDiskNodes(List<Integer> nodes) {
     oldDiskNodes = List.copyOf(nodes);
+    saveOldDisks();
+  }
+
+  /** Partition 0 stores them. */
+  public List<Exemption> getExemptions() {
+    return exemptions;
+  }
+
+  public void setExemptions(List<Exemption> newExemptions) {
+    exemptions = List.copyOf(newExemptions);
+    saveOldDisks();
+  }
+
+  private void saveOldDisks() {
     store
         .changes
         .getNextCheckpoint()
-        .putRow(Table.OLD_DISKS.getPrefix(), OLD_DISKS_CODEC, new OldDisks(oldDiskNodes));
+        .putRow(
+            Table.OLD_DISKS.getPrefix(),
+            OLD_DISKS_CODEC,
+            new OldDisks(oldDiskNodes, exemptions.isEmpty() ? null : exemptions));
   }
 
   /** Returns the purges that are not erased yet, oldest first, without their record IDs. */
@@ -214,7 +237,13 @@ public final class PurgeLedger {
                 ? attachments.steps
                 : requireNonNull(indexesByName.get(name)));
     Table.PURGE_HEAD.loadRows(source, HEAD_CODEC, head -> purgeCount = head.purgeCount);
-    Table.OLD_DISKS.loadRows(source, OLD_DISKS_CODEC, disks -> oldDiskNodes = disks.nodes);
+    Table.OLD_DISKS.loadRows(
+        source,
+        OLD_DISKS_CODEC,
+        disks -> {
+          oldDiskNodes = disks.nodes;
+          exemptions = Objects.requireNonNullElse(disks.exemptions, List.of());
+        });
     Table.UNERASED_PURGE.loadRows(
         source,
         KEY_CODEC,

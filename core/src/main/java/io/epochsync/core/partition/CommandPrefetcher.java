@@ -89,6 +89,7 @@ record CommandPrefetcher(
           Command.RunOnce _,
           Command.AdvancePurges _,
           Command.SetOldDisks _,
+          Command.SetSweepExemptions _,
           Command.SetExport _,
           Command.ReportBackups _,
           Command.SetLateNotes _,

@@ -692,6 +692,8 @@ public final class Partition {
               .advancePurges(advance.purgeCount(), advance.stage(), timeMillis);
       case Command.RecordAttachmentDeletion deletion ->
           directory.getPurgeLedger().attachments.recordDeletion(deletion.purgeCount(), timeMillis);
+      case Command.SetSweepExemptions sweep ->
+          directory.getPurgeLedger().setExemptions(sweep.exemptions());
       case Command.SetOldDisks disks -> directory.getPurgeLedger().setOldDiskNodes(disks.nodes());
       case Command.RecordSyncs batch -> applyCommand(batch.toPulls(), timeMillis);
       case Command.RecordPulls batch ->

@@ -15,6 +15,7 @@ import io.epochsync.cluster.control.state.ClusterState;
 import io.epochsync.cluster.control.state.CursorKeyRing;
 import io.epochsync.cluster.control.state.FeatureLevelRecord;
 import io.epochsync.cluster.control.state.HistoryRecord;
+import io.epochsync.cluster.control.state.HostsRecord;
 import io.epochsync.cluster.control.state.InconsistencyRecord;
 import io.epochsync.cluster.control.state.NodeRecord;
 import io.epochsync.cluster.control.state.NodeReport;
@@ -271,6 +272,7 @@ final class Balancer {
       case ClusterSettings _,
           RecentCalls _,
           TeamRecord _,
+          HostsRecord _,
           FeatureLevelRecord _,
           HistoryRecord _,
           InconsistencyRecord _,

@@ -71,7 +71,7 @@ final class ChangeQueue {
       return group.confirmLeadership();
     }
     return group
-        .propose(stateMachine.encodeEntry(records))
+        .propose(stateMachine.encodeEntry(stateMachine.getState().addHostsRecords(records)))
         .thenCompose(
             isApplied ->
                 (Boolean) isApplied

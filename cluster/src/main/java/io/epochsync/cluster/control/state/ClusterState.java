@@ -8,10 +8,12 @@ import io.epochsync.consensus.LevelRange;
 import io.epochsync.consensus.RaftHost;
 import io.epochsync.consensus.runtime.Checksums;
 import io.epochsync.core.model.FeatureLevel;
+import io.epochsync.core.model.Lists;
 import io.epochsync.core.model.TeamRef;
 import io.epochsync.core.recovery.ClusterManifest;
 import io.epochsync.protocol.ByteReader;
 import io.epochsync.protocol.ByteWriter;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -37,6 +39,7 @@ public final class ClusterState {
   private final NavigableMap<Integer, NodeRecord> nodes = new TreeMap<>();
   private final Map<Integer, LevelRange> levelsByNode = new HashMap<>();
   private final NavigableMap<Integer, Placement> placements = new TreeMap<>();
+  private final Map<Integer, List<Integer>> hostsByGroup = new HashMap<>();
   private final Map<String, TeamRef> teams = new ConcurrentHashMap<>();
   private final NavigableMap<String, TeamRef> sortedTeams = new TreeMap<>();
   private final int[] teamCounts = new int[RaftHost.CONTROLLER_GROUP + 1];
@@ -183,6 +186,30 @@ public final class ClusterState {
     return requireNonNull(placements.get(group), () -> "group " + group + " is unknown");
   }
 
+  /**
+   * Returns the nodes that have ever had a replica of {@code group}, or null if they are unknown.
+   */
+  public @Nullable List<Integer> findHosts(int group) {
+    Placement placement = getPlacement(group);
+    return placement.revision() == 0 ? placement.getHostedNodes() : hostsByGroup.get(group);
+  }
+
+  /** Returns {@code records}, and the {@link HostsRecord}s that must be committed with them. */
+  public List<StateRecord> addHostsRecords(List<StateRecord> records) {
+    Map<Integer, List<Integer>> changes = new TreeMap<>();
+    for (StateRecord record : records) {
+      if (record instanceof Placement placement) {
+        List<Integer> hosts = changes.getOrDefault(placement.group(), findHosts(placement.group()));
+        if (hosts != null) {
+          changes.put(placement.group(), Lists.union(hosts, placement.getHostedNodes()));
+        }
+      }
+    }
+    List<StateRecord> all = new ArrayList<>(records);
+    changes.forEach((group, hosts) -> all.add(new HostsRecord(group, hosts)));
+    return all;
+  }
+
   /** Any thread may call this method. */
   public @Nullable TeamRef findTeam(String team) {
     return teams.get(team);
@@ -280,6 +307,7 @@ public final class ClusterState {
                   ? FeatureLevel.ROLLING_UPGRADES
                   : level;
       case SupportedLevelsRecord(int node, LevelRange levels) -> levelsByNode.put(node, levels);
+      case HostsRecord(int group, List<Integer> hosts) -> hostsByGroup.put(group, hosts);
       case NodeRecord node -> {
         nodes.put(node.getId(), node);
 

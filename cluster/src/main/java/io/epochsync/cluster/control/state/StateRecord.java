@@ -19,7 +19,8 @@ public sealed interface StateRecord
         HistoryRecord,
         OriginRecord,
         InconsistencyRecord,
-        SupportedLevelsRecord {
+        SupportedLevelsRecord,
+        HostsRecord {
   /** The ordinals are part of the format, so new types go last. */
   enum Type {
     @Tag(0)
@@ -43,7 +44,9 @@ public sealed interface StateRecord
     @Tag(9)
     INCONSISTENCY,
     @Tag(10)
-    SUPPORTED_LEVELS
+    SUPPORTED_LEVELS,
+    @Tag(11)
+    HOSTS
   }
 
   Type getType();
@@ -69,6 +72,7 @@ public sealed interface StateRecord
       case TEAM -> TeamRecord.readContent(reader);
       case CURSOR_KEYS -> CursorKeyRing.readContent(reader);
       case SUPPORTED_LEVELS -> SupportedLevelsRecord.readContent(reader);
+      case HOSTS -> HostsRecord.readContent(reader);
       case FEATURE_LEVEL -> FeatureLevelRecord.readContent(reader);
     };
   }

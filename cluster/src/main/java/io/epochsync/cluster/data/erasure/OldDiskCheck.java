@@ -22,12 +22,14 @@ public record OldDiskCheck(PeerRpc rpc, ClusterView view) {
   private static final RecordCodec<Boolean> RESPONSE_CODEC = RecordCodec.of(Boolean.class);
 
   /**
-   * Expects that the node has recorded {@code baseCounts}.
+   * Expects that the node has recorded {@code expectedCounts}.
    *
+   * @param baseCounts the purges of which the node then has no data, without a further sweep
    * @param sweepId the sweep that has erased the further {@code purgeCounts} on every node, or
    *     {@link Sweep#NO_ID} if any sweep that covers them suffices
    */
-  record Request(List<Long> baseCounts, long sweepId, List<Long> purgeCounts) {
+  record Request(
+      List<Long> expectedCounts, List<Long> baseCounts, long sweepId, List<Long> purgeCounts) {
     boolean isCoveredBy(ShardEraser.Report report) {
       return sweepId != Sweep.NO_ID
           ? sweepId == report.completedSweepId()
@@ -66,7 +68,7 @@ public record OldDiskCheck(PeerRpc rpc, ClusterView view) {
         .thenCompose(
             report ->
                 request.isCoveredBy(report)
-                    ? view.advanceErasedCounts(request.baseCounts, request.purgeCounts)
+                    ? view.advanceErasedCounts(request.expectedCounts, request.purgeCounts)
                     : Failures.createUnavailable(
                         "node " + view.getLocalNode() + " repeats its erasure sweep"));
   }

@@ -20,6 +20,7 @@ import io.epochsync.core.command.Command;
 import io.epochsync.core.directory.Purge;
 import io.epochsync.core.directory.PurgeLedger;
 import io.epochsync.core.model.FeatureLevel;
+import io.epochsync.core.model.Lists;
 import io.epochsync.core.model.TeamRef;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -29,8 +30,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -45,6 +47,10 @@ import org.slf4j.LoggerFactory;
  * replica or a snapshot. Either changes the node's generation. Reports therefore count only if the
  * next poll finds the same nodes in the same generations: between the two polls no node had the
  * data, so none can receive it again.
+ *
+ * <p>Only the nodes that have ever had an affected partition take part. The others just record the
+ * result. One that does not respond gets a {@link PurgeLedger.Exemption}, so that its disk does not
+ * count as old. A removed node loses its exemption with the next sweep.
  *
  * <p>A node that fails the {@link OldDiskCheck} has brought erased data back, and may have passed
  * it on. A <em>full</em> sweep then covers every team on every node.
@@ -184,17 +190,28 @@ public final class SweepCoordinator implements LeaderTask {
       return statusChecks
           .addRequest()
           .thenCompose(_ -> storeOldDisks())
-          .thenApply(_ -> selectNodes(oldDiskNodes::contains));
+          .thenApply(_ -> new PendingNodes(listOldDiskMembers()));
     }
+    List<Integer> nodes =
+        sweep != null && sweep.partitions().get(purge.partition).purgeCount() > purge.sequence
+            ? listParticipants(sweep)
+            : view.getNodes();
     return completedFuture(
-        selectNodes(
-            node ->
-                !reports.containsKey(node)
-                    || reports.get(node).getPurgeCount(purge.partition) <= purge.sequence));
+        new PendingNodes(
+            nodes.stream()
+                .filter(
+                    node ->
+                        !reports.containsKey(node)
+                            || reports.get(node).getPurgeCount(purge.partition) <= purge.sequence)
+                .toList()));
   }
 
-  private PendingNodes selectNodes(Predicate<Integer> isPending) {
-    return new PendingNodes(view.getNodes().stream().filter(isPending).toList());
+  private List<Integer> listOldDiskMembers() {
+    return view.getNodes().stream().filter(oldDiskNodes::contains).toList();
+  }
+
+  private List<Integer> listParticipants(Sweep current) {
+    return Lists.union(current.listAffectedNodes(view), listOldDiskMembers());
   }
 
   /** It leaves the request of a sweep to the next step, because one may be preparing a sweep. */
@@ -209,13 +226,12 @@ public final class SweepCoordinator implements LeaderTask {
   }
 
   private CompletableFuture<Void> findOldDisks() {
-    OldDiskCheck.Request request = createDiskCheck();
     CompletableFuture<Void> completion = Futures.completeAfter(loop, STATUS_CHECK_MILLIS, null);
     Futures.callAll(
             view.getNodes(),
             node ->
                 new OldDiskCheck(rpc, view)
-                    .checkNode(node, request)
+                    .checkNode(node, createDiskCheck(node))
                     .thenAccept(
                         isCurrent -> {
                           if (!isCurrent && oldDiskNodes.add(node)) {
@@ -240,9 +256,24 @@ public final class SweepCoordinator implements LeaderTask {
     knownErasedCounts = backlogs.stream().map(SweepPreparation.Backlog::erasedCount).toList();
   }
 
-  private OldDiskCheck.Request createDiskCheck() {
+  private OldDiskCheck.Request createDiskCheck(int node) {
     List<Long> counts = sweep == null ? requireNonNull(knownErasedCounts) : baseCounts;
-    return new OldDiskCheck.Request(counts, Sweep.NO_ID, counts);
+    return new OldDiskCheck.Request(
+        computeExpectedCounts(node, counts), counts, Sweep.NO_ID, counts);
+  }
+
+  /** Returns what {@code node} must have recorded of the erased {@code counts}. */
+  private List<Long> computeExpectedCounts(int node, List<Long> counts) {
+    for (PurgeLedger.Exemption exemption : ledger.getExemptions()) {
+      if (exemption.node() == node) {
+        return IntStream.range(0, counts.size())
+            .mapToObj(
+                partition ->
+                    Math.min(counts.get(partition), exemption.purgeCounts().get(partition)))
+            .toList();
+      }
+    }
+    return counts;
   }
 
   private void scheduleStep(long delayMillis) {
@@ -299,9 +330,9 @@ public final class SweepCoordinator implements LeaderTask {
   /** Ignores the nodes that do not respond. */
   private CompletableFuture<Void> checkDisks(List<SweepPreparation.Backlog> backlogs) {
     recordErasedCounts(backlogs);
-    OldDiskCheck.Request request = createDiskCheck();
     return Futures.callAll(
-            view.getNodes(), node -> checkDisk(node, request).exceptionally(_ -> true))
+            view.getNodes(),
+            node -> checkDisk(node, createDiskCheck(node)).exceptionally(_ -> true))
         .thenAccept(_ -> {});
   }
 
@@ -375,7 +406,7 @@ public final class SweepCoordinator implements LeaderTask {
     return view.synchronize()
         .thenCompose(
             _ -> {
-              List<Integer> nodes = view.getNodes();
+              List<Integer> nodes = listParticipants(current);
               Map<Integer, ShardEraser.Report> answers = new HashMap<>();
               return Futures.callAll(
                       nodes,
@@ -426,7 +457,7 @@ public final class SweepCoordinator implements LeaderTask {
     if (counts.equals(baseCounts) || !oldDiskNodes.isEmpty()) {
       return markAllErased(confirmed);
     }
-    return recordOnAllDisks(nodes, new OldDiskCheck.Request(baseCounts, Sweep.NO_ID, counts))
+    return recordOnAllDisks(nodes, Sweep.NO_ID, counts)
         .thenCompose(
             isRecorded -> {
               if (!isRecorded) {
@@ -437,16 +468,43 @@ public final class SweepCoordinator implements LeaderTask {
             });
   }
 
+  /** Returns false if one of {@code participants} has not recorded, or any disk is old. */
   private CompletableFuture<Boolean> recordOnAllDisks(
-      List<Integer> nodes, OldDiskCheck.Request request) {
-    return Futures.callAll(nodes, node -> checkDisk(node, request).exceptionally(_ -> false))
-        .thenApply(results -> !results.contains(false));
+      List<Integer> participants, long sweepId, List<Long> counts) {
+    Map<Integer, PurgeLedger.Exemption> exemptions = new TreeMap<>();
+    return Futures.callAll(
+            view.getNodes(),
+            node -> {
+              List<Long> expected = computeExpectedCounts(node, baseCounts);
+              if (participants.contains(node)) {
+                return checkDisk(
+                        node, new OldDiskCheck.Request(expected, baseCounts, sweepId, counts))
+                    .exceptionally(_ -> false);
+              }
+              return checkDisk(
+                      node, new OldDiskCheck.Request(expected, counts, Sweep.NO_ID, counts))
+                  .exceptionally(
+                      _ -> {
+                        exemptions.put(node, new PurgeLedger.Exemption(node, expected));
+                        return true;
+                      });
+            })
+        .thenCompose(
+            results ->
+                results.contains(false)
+                    ? completedFuture(false)
+                    : storeExemptions(List.copyOf(exemptions.values())).thenApply(_ -> true));
+  }
+
+  private CompletableFuture<?> storeExemptions(List<PurgeLedger.Exemption> exemptions) {
+    return exemptions.equals(ledger.getExemptions())
+        ? completedFuture(null)
+        : commands.commit(new Command.SetSweepExemptions(exemptions));
   }
 
   private CompletableFuture<Void> finishSweep(
       Sweep current, List<Integer> nodes, List<ShardEraser.Report> confirmed) {
-    var request = new OldDiskCheck.Request(baseCounts, current.id(), current.getPurgeCounts());
-    return recordOnAllDisks(nodes, request)
+    return recordOnAllDisks(nodes, current.id(), current.getPurgeCounts())
         .thenCompose(
             isRecorded -> {
               if (!isRecorded) {
