@@ -319,6 +319,9 @@ public final class PagePlanner {
       return true;
     }
     isResync = true;
+    if (budget.acceptsBundles && partialState == null) {
+      offset = team.getBundles().adjustScanOffset(member, offset);
+    }
     Long baseline = scan.baseline();
     for (var copies = team.streamCopiesAfter(scan.afterPatient()).iterator(); copies.hasNext(); ) {
       BundleGroup group = BundleGroup.readGroup(copies);

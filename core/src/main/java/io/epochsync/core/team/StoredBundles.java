@@ -95,6 +95,19 @@ public final class StoredBundles {
   }
 
   /**
+   * Returns {@code resumeOffset}, which another replica has selected for a scan of {@code member},
+   * or an earlier one if the bundles of this replica need that. The states that the reader has then
+   * only include more of the replayed changes.
+   */
+  public long adjustScanOffset(Member member, long resumeOffset) {
+    if (!hasFinishedPass() || hasBundlesFor(resumeOffset)) {
+      return resumeOffset;
+    }
+    long ownOffset = selectScanOffset(member, true);
+    return hasBundlesFor(ownOffset) ? ownOffset : resumeOffset;
+  }
+
+  /**
    * Returns whether a scan that continues at {@code resumeOffset} bundles the state of {@code
    * copy}. One that arrived after the pass would alter the stored bundle, and has a stored image.
    */

@@ -89,6 +89,35 @@ final class StoredStateTest {
   }
 
   @Test
+  void scanThatMovesToAReplicaWithOlderBundlesUsesThem() {
+    TestReplica follower = createFollowerWithOlderBundles();
+    startScanOnLeader(reader);
+    StartPosition position = new StartPosition.At(reader.getCursor());
+
+    assertThat(buildStates(follower, NURSE, position))
+        .isEqualTo(new BuiltStates(0, Set.of("second")));
+    reader.startPull(follower).finishPage();
+    reader.pullAll();
+    assertThat(IntStream.range(0, PATIENT_COUNT))
+        .allMatch(
+            index -> reader.getRecords("p" + index).get("chart").get("note").contains("fourth"));
+  }
+
+  @Test
+  void scanOfALaterMemberDoesNotReturnToBundlesFromBeforeItsGrant() {
+    TestReplica follower = createFollowerWithOlderBundles();
+    cluster.setMembership(NORTH, NEW_MEMBER, true);
+    TestReader other = new TestReader(cluster, NORTH, NEW_MEMBER);
+    startScanOnLeader(other);
+    follower.applyLog();
+
+    assertThat(buildStates(follower, NEW_MEMBER, new StartPosition.At(other.getCursor())).markers)
+        .containsExactly("fourth");
+    assertThat(describeEvents(other.startPull(follower).finishPage().events()))
+        .noneMatch(event -> event.startsWith("change"));
+  }
+
+  @Test
   void grantMakesAPassDueOnlyIfMostStoredStatesPrecedeIt() {
     StoredBundles bundles = cluster.getTeam(NORTH).getBundles();
     runPass();
@@ -312,6 +341,25 @@ final class StoredStateTest {
     assertThat(describeEvents(cluster.createReader(NORTH).pullAll()))
         .hasSize(1 + PATIENT_COUNT)
         .contains("state p1 v4002");
+  }
+
+  private TestReplica createFollowerWithOlderBundles() {
+    TestReplica follower = cluster.createReplica(NORTH.partition());
+    follower.writeCheckpoint();
+    follower.runBundlePass(follower.getPartition().findTeam(NORTH.name()));
+    writeToAll("third");
+    writeToAll("fourth");
+    follower.applyLog();
+    follower.writeCheckpoint();
+    runPass();
+    return follower;
+  }
+
+  private static void startScanOnLeader(TestReader scanningReader) {
+    scanningReader.setPageBytes(2_000);
+    scanningReader.pullPage();
+    scanningReader.setPageBytes(Limits.DEFAULT_PAGE_BYTES);
+    assertThat(scanningReader.getCursor().scan()).isNotNull();
   }
 
   private void admitPatients(String prefix, int count) {
