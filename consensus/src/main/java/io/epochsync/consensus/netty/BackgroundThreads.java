@@ -17,6 +17,7 @@ final class BackgroundThreads {
   private static final int SPARE_MAINTENANCE_THREADS = 3;
 
   final WorkerPool workers;
+  final int coreCount;
 
   /** Their jobs take seconds in native code, so only the kernel can make them yield. */
   private final ExecutorService maintenance;
@@ -29,6 +30,7 @@ final class BackgroundThreads {
       Executors.newSingleThreadExecutor(createFactory("log-read", Thread.NORM_PRIORITY));
 
   BackgroundThreads(int workerCount, int shardCount) {
+    coreCount = workerCount;
     workers = new WorkerPool(workerCount, createFactory("worker", Thread.NORM_PRIORITY));
     maintenance =
         Executors.newFixedThreadPool(

@@ -54,6 +54,10 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   private static final long MAX_BATCHING_MILLIS = 5;
 
   private static final int PACED_TASKS_PER_WINDOW = 75;
+
+  /** A busy node with fewer cores than this paces its loops from proportionally fewer tasks. */
+  private static final int PACED_CORE_COUNT = 4;
+
   private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   private final ClassQueues tasks = new ClassQueues(1, System.nanoTime());
@@ -343,7 +347,13 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     if (nowNanos - windowStartNanos >= WINDOW_NANOS) {
       int taskCount = nodeTaskCount.addAndGet(windowTaskCount - lastWindowTaskCount);
       lastWindowTaskCount = windowTaskCount;
-      isPaced = taskCount >= PACED_TASKS_PER_WINDOW || background.workers.hasBacklog();
+      int coreCount =
+          pacedBatchingMillis > 0
+              ? Math.min(PACED_CORE_COUNT, background.coreCount)
+              : PACED_CORE_COUNT;
+      isPaced =
+          taskCount >= PACED_TASKS_PER_WINDOW * coreCount / PACED_CORE_COUNT
+              || background.workers.hasBacklog();
       windowStartNanos = nowNanos;
       windowTaskCount = 0;
     }
