@@ -43,7 +43,7 @@ A node now renews at most 50 times a second, so a larger wave adds nothing to th
 | Frames per reassignment | 125 | 138 | 144 |
 | Pairs of nodes that exchange a frame only because of one restart | 0 | 0 | 0 |
 
-With a comparison of all sequences after each election, the last row was 196 with 30 nodes. A simulation of 1,000 nodes ran out of a heap of 3 GiB while the cluster formed.
+With a comparison of all sequences after each election, the last row was 196 with 30 nodes. A simulation of 1,000 nodes ran out of a heap of 3 GiB while the cluster formed; see [a thousand nodes](thousand-nodes.md).
 
 ## Discovery
 

@@ -45,6 +45,7 @@ public final class LeaderPlanner {
   private final List<LeaderTransfer> transfers = new ArrayList<>();
   private final Map<Integer, Integer> intakeCounts = new HashMap<>();
   private final Map<Integer, Double> speeds = new HashMap<>();
+  private final Set<Integer> destinations = new HashSet<>();
   private final LeaderCapacity capacity;
   private final double followerWork;
   private final double minGain;
@@ -74,6 +75,9 @@ public final class LeaderPlanner {
                         .add(new LeaderTransfer(group, leader, node)));
       }
     }
+    optionsBySource
+        .values()
+        .forEach(options -> options.forEach(option -> destinations.add(option.destinationNode())));
     // Idle partitions move first: their pause costs least, and load balancing is not undone.
     optionsBySource
         .values()
@@ -118,7 +122,11 @@ public final class LeaderPlanner {
   }
 
   private double computeLowestIntakeCost() {
-    return leaderCounts.keySet().stream().mapToDouble(node -> computeCost(node, 1)).min().orElse(0);
+    return destinations.stream()
+        .filter(node -> intakeCounts.getOrDefault(node, 0) < capacity.getIntakeLimit(node))
+        .mapToDouble(node -> computeCost(node, 1))
+        .min()
+        .orElse(0);
   }
 
   /**

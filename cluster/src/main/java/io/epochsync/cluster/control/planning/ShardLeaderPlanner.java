@@ -48,13 +48,35 @@ public final class ShardLeaderPlanner {
   public static List<LeaderTransfer> planTransfers(
       ClusterState state, Observation observation, LeaderCapacity capacity) {
     ShardLeaderPlanner planner = new ShardLeaderPlanner(state, observation, capacity);
-    for (ShardId shard : planner.counts.listShards()) {
-      if (planner.transfers.size() < MAX_TRANSFERS_PER_ROUND
-          && planner.counts.getCount(shard) > 1) {
-        planner.addChain(shard);
+    planner.planRound();
+    return planner.transfers;
+  }
+
+  /** A search that finds no chain visits all shards, so it starts only if a destination exists. */
+  private void planRound() {
+    Map<Integer, Integer> lowestCountsByNode = new HashMap<>();
+    optionsBySource.values().stream()
+        .flatMap(List::stream)
+        .forEach(
+            option ->
+                lowestCountsByNode.merge(
+                    option.destinationNode(),
+                    counts.getCount(counts.getShard(option.group(), option.destinationNode())),
+                    Math::min));
+    int lowestCount =
+        lowestCountsByNode.entrySet().stream()
+            .filter(entry -> capacity.hasSpareCapacity(entry.getKey()))
+            .mapToInt(Map.Entry::getValue)
+            .min()
+            .orElse(Integer.MAX_VALUE);
+    for (ShardId shard : counts.listShards()) {
+      if (transfers.size() < MAX_TRANSFERS_PER_ROUND
+          && counts.getCount(shard) - 1
+              > Math.min(
+                  lowestCount, lowestCountsByNode.getOrDefault(shard.node(), Integer.MAX_VALUE))) {
+        addChain(shard);
       }
     }
-    return planner.transfers;
   }
 
   /** Adds a chain that takes a leader from {@code origin}, if there is one. */
