@@ -43,3 +43,22 @@ arrives, at most 0.75 s of it is in transit, and each node can move a reader onc
 Pulls were 15% of the state thread's samples at full size, and planning was 4%. States and slices are now built in jobs of 16, which was not
 measured alone. Planning only a page's first part before it is queued would save about 1%, and was dropped: a roster page that is missing at
 the page's turn would cost the reader another pass through the queue.
+
+## Work instead of rates
+
+At full size, 8 to 11 of 48 cores were idle while pulls waited. Six servers with one core each reproduced it at scale 0.03, with a third of the records, four times the storm tablets, and one server stopped for 45 of every 100 ms.
+A log of each node's estimates showed three faults:
+
+- The slow node had 10 s of work, but fewer than 100 open pulls, because the rest were still pushes. It offered nothing, while a peer was idle for 3 s.
+- For the same reason it took the other node's rate for its own, and accepted about 3 s of work.
+- A partition's queue of pushes that had just restarted estimated an hour, which switched offers on and acceptance off at random.
+
+A measured rate shows what the pushes and the links leave, and not what a node can do. The backlog is now nominal CPU time, summed over the node's shards and divided by its speed. A saturated CPU counts as contention.
+
+| Version | In that setup, one run each on a busy machine |
+| --- | --- |
+| Rates | 1,014 moves. One node's backlog ended 3 s before that of the slow node. |
+| Offer from 0.3 s, accept up to 1 s | All six backlogs ended within 2 s, although one had 10 s of work and the others 4 to 9. But 3,236 moves for 4,800 tablets: nodes passed on what they had just accepted. |
+| Offer from 0.6 s, accept up to 0.75 s and half of the other's | Kept |
+
+The machine was 1.6 times slower in the second run, so the catch-up times say nothing. **Wrong guess:** nominal work is enough. Five resyncs whose builds hung were only 0.3 s of it, and stayed (`ResyncBalanceTest`). The time without a finished build now counts too.

@@ -101,3 +101,36 @@ A link that answered now and then never counted as cut. `LinkHistory` adds slow 
 
 - A restart did not end a verdict, because the controller answered the new process with the old one. An independent tester (a model) found it. `SlowNodeTest.restartEndsAVerdict` covers it.
 - With copysets, a restart under bulk load left one node with 9 of 32 leaders. `LeaderShares` took its pressure for a slow processor, and it kept too few leaders afterwards. A node with a surplus is no longer judged.
+
+## One speed instead of verdicts and offsets
+
+At [full size](storm-after-scheduler.md), the two rules above failed in four ways. A node at half speed kept one leader and was idle, and a peer got 1.79 times the mean work. A node at 55% kept all.
+The confined server waited 11 s for its verdict, because only one was given in 4 s and four other nodes had one. Every verdict also made the clients' watches report the node as unreachable,
+which probably caused the 38,000 repeated requests: five nodes had about 17,000 tablets.
+
+`SlowNodeJudge`, `LeaderShares`, `EvacuationPlanner` and the postponement of leader counts are gone. Each signal now has a `SpeedEstimate`, a node's speed is the lowest, and `LeaderPlanner` lowers the highest
+`(leaders + follower work) / speed` through chains. Only a node below a third is slow, and only that ends its clients' requests.
+
+| Choice | Rejected | Reason |
+| --- | --- | --- |
+| A cumulative sum, and then the median of its samples | A moving average | An average that falls to a third in 2 s also follows a stall of 1.2 s, and moves leaders on every drift. |
+| The median of all nodes for CPU time | That of the copyset | Two of four peers can be slow themselves. |
+| Used and idle cores | Used cores divided by saturation | Threads that wait for each other made a bursty node on one free core look like 0.6 cores. |
+| Follower work of a third of the mean leader count | The square of the speed, or none | The profile suggests up to a half. A node with too few leaders takes pulls, but one with too many cannot pass its pushes on. |
+| A gain of 5% for each transfer under bulk load | 10% | A node at 60% kept 4 leaders beside peers with 6, which is 24% more time. |
+| Leaders by speed, pulls by backlog | Leaders by backlog | Even machines have uneven backlogs, and a slow node's tablets are still in their handshakes. |
+
+**Wrong guess: a slow machine lacks cores.** On three real servers, one had 2.4 cores against 2.9, but needed 211 profile samples for about as many handshakes as another did in 127. It finished its pushes after 21 s instead of 10.
+No fast signal saw that. `CpuProbe` is the synthetic benchmark that the first table rejects: it misses slow memory, for which the pressure remains, but sees shared cores within seconds. It costs about 0.5% of a core.
+
+**Scatter width.** With 12 nodes and 64 partitions, a copyset of three nodes holds 8 partitions. Chains are limited only if it should lead fewer, which needs all three below about 55%, or two of them slow.
+After the loss of a zone, each node shares each of its 16 partitions with one survivor, so 8 leaders each are possible. The copysets stay.
+
+| `LeaderShareTest`: 12 nodes in a storm, virtual time | Leaders |
+| --- | --- |
+| One node at 38% | 1 after 3.5 s, and at most 7 on the others |
+| Three at 60%, and then two others | 2 to 3 after 7 s, and again 20 s after the change |
+| A zone killed | At most 9 after 10 s |
+| All between 65 and 120%, drawn anew twice a second | None moves in a minute. |
+
+A node that is 1.25 times slower by its pressure alone no longer gives up the remainder of the partitions: that is within the tolerance.
