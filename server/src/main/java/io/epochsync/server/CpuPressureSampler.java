@@ -25,8 +25,10 @@ final class CpuPressureSampler {
   /** How often {@link #recordTick} must be called. */
   static final long TICK_MILLIS = 20;
 
-  /** A tick that is later than this shows a pause of the process. */
-  private static final long MAX_TICK_NANOS = (TICK_MILLIS + 5) * 1_000_000;
+  private static final long TICK_NANOS = TICK_MILLIS * 1_000_000;
+
+  /** A tick that is later than this shows a pause of the process, and not a wait for a core. */
+  private static final long MAX_TICK_NANOS = 2 * TICK_NANOS;
 
   private static final long SAMPLE_INTERVAL_NANOS = 450_000_000;
   private static final int SAMPLES_PER_THREAD_LISTING = 20;
@@ -76,7 +78,10 @@ final class CpuPressureSampler {
   }
 
   void recordTick(long nowNanos) {
-    pausedNanos += Math.max(0, nowNanos - lastTickNanos - MAX_TICK_NANOS);
+    if (nowNanos - lastTickNanos > MAX_TICK_NANOS) {
+      // On average, the pause has begun in the middle of the interval.
+      pausedNanos += nowNanos - lastTickNanos - TICK_NANOS / 2;
+    }
     lastTickNanos = nowNanos;
     probeNanos.add(probe.getAsLong());
     if (nowNanos >= nextSampleNanos) {

@@ -63,7 +63,7 @@ final class CpuPressureSamplerTest {
 
   @Test
   void lateTicksArePauses(@TempDir Path proc) throws IOException {
-    assertThat(sampleUsage(proc, 4, 125)).isEqualTo(new CpuUsage(250, 2_600, true, 800, 0));
+    assertThat(sampleUsage(proc, 4, 125)).isEqualTo(new CpuUsage(250, 2_600, true, 920, 0));
   }
 
   /** Returns the usage after 0.5 s of a process that has only the request threads. */

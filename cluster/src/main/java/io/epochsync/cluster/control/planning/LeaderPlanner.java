@@ -163,11 +163,11 @@ public final class LeaderPlanner {
         .toList();
   }
 
-  /** A slow node gives up all its leaders at once. */
+  /** A node with a reduced speed gives up its surplus at once. */
   private boolean isPermitted(LeaderTransfer option) {
     int destination = option.destinationNode();
     return !transferredGroups.contains(option.group())
-        && (isSlow(option.sourceNode())
+        && (capacity.getSpeed(option.sourceNode()) < 1
             || (transferCounts.getOrDefault(option.sourceNode(), 0) < MAX_TRANSFERS_PER_NODE
                 && intakeCounts.getOrDefault(destination, 0)
                     < capacity.getIntakeLimit(destination)));
