@@ -2067,7 +2067,7 @@ components:
         maxFeatureLevel: {type: integer}
         requestMillis: {type: integer, format: int64, description: "The median latency of the node's latest live pushes, or 0."}
         cpuPressurePercent: {type: integer, description: "The time in which its request threads ran or waited for a core, as a share of its cores."}
-        slowReason: {type: [string, "null"], description: Why the controller has judged the node slow.}
+        slowReason: {type: [string, "null"], description: Why the node has a reduced speed and leads fewer partitions.}
         history:
           type: array
           description: The highest values of each 5 s in the last 5 minutes, oldest first.

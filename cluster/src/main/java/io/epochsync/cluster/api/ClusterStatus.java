@@ -87,7 +87,7 @@ public record ClusterStatus(
    * @param version its release, or the empty string if it has not reported
    * @param minFeatureLevel the lowest level that its release supports, or 0 if it has not reported
    * @param maxFeatureLevel the highest such level
-   * @param slowReason null unless the controller has judged the node slow
+   * @param slowReason null unless the node leads fewer partitions because of its speed
    * @param history the highest values of each 5 s in the last 5 minutes, oldest first
    */
   public record Node(

@@ -39,7 +39,11 @@ final class LeaderShareTest {
     second.forEach(node -> setSpeed(node, 0.6));
     cluster.runFor(20_000);
     assertShares(second);
-    assertThat(cluster.getStatus().nodes()).allMatch(node -> node.slowReason() == null);
+    assertThat(cluster.getNodes()).noneMatch(node -> node.getView().isSlow(node.getId()));
+    assertThat(cluster.getStatus().nodes())
+        .filteredOn(node -> node.slowReason() != null)
+        .hasSameSizeAs(second)
+        .allMatch(node -> String.valueOf(node.slowReason()).endsWith("its speed is 60%"));
   }
 
   @Test

@@ -103,8 +103,8 @@ final class SlowNodeTest {
     setSyncMillis(cluster.getNode(2), 400);
     cluster.runFor(60_000);
 
-    assertThat(cluster.getStatus().nodes())
-        .filteredOn(node -> node.slowReason() != null)
+    assertThat(cluster.getNodes())
+        .filteredOn(node -> node.getView().isSlow(node.getId()))
         .hasSize(2);
   }
 

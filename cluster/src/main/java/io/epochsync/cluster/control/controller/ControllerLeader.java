@@ -304,7 +304,10 @@ final class ControllerLeader {
     NodeReport report = detector.getReport(node);
     NodeSpeed speed = balancer.updateSpeed(report);
     return new NodePerformance(
-        node, report.pressure().createSample(), samples, speed.isSlow() ? speed.reason() : null);
+        node,
+        report.pressure().createSample(),
+        samples,
+        speed.isReduced() ? speed.describeReduction() : null);
   }
 
   private void scheduleRound() {

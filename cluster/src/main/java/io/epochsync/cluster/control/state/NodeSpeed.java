@@ -36,6 +36,11 @@ public record NodeSpeed(int permille, Signal signal, String reason) {
     return permille < FULL.permille;
   }
 
+  public String describeReduction() {
+    return reason
+        + (isSlow() ? ", so it leads nothing" : ", so its speed is " + permille / 10 + "%");
+  }
+
   /** A slow node leads nothing, and sends its clients to other nodes. */
   public boolean isSlow() {
     return permille == 0;
