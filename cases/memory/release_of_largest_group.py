@@ -5,56 +5,53 @@ import functools
 from checks import assert_equal, assert_true, run_scenarios
 from cluster import Cluster, create_mutation, generate_text
 
-
-def hold_group(cluster, token, write_count, write_bytes):
-    """Returns the keys of one group of held writes of patient p1."""
-    keys = []
-    for index in range(write_count):
-        after = [{"key": key} for key in keys[-1:]]
-        fields = {"photo": generate_text(write_bytes)}
-        write = create_mutation("p1", f"r{index}", fields, baseVersion=0, after=after, needsReview=True)
-        assert_equal(cluster.push_until_final(token, [write])[0]["status"], "held", "the status of a write")
-        keys.append(write["key"])
-    return keys
+HELD_PATH = "patients/p1/held/"
 
 
-def check_release(write_count):
+def push_write(cluster, token, values_by_record, expected_status, **members):
+    write = create_mutation("p1", "", None, **members)
+    write["operations"] = [
+        {"op": "create", "record": record, "set": {"text": value}} for record, value in values_by_record.items()
+    ]
+    assert_equal(cluster.push_until_final(token, [write])[0]["status"], expected_status, "the status of a write")
+    return write["key"]
+
+
+def check_release(write_count, record_count, value_bytes, has_records):
+    """The records of each write are spread over the whole range of IDs."""
     with Cluster(heap="384m", partition_count=2, node_count=1, replica_count=1) as cluster:
-        token = cluster.create_teams(["north"], "nurse")
-        cluster.assign_patients({"p1": ["north"]})
-        keys = hold_group(cluster, token, write_count, 1_000_000)
-
-        path = "/v1/admin/patients/p1/held/"
-        review_status = cluster.send_with_retry("GET", path + keys[0], timeout=60)[0]
-        status, body = cluster.send_with_retry("POST", path + "release", {"keys": keys}, timeout=60)
-        assert_equal((review_status, status), (200, 200), f"the review and the release ({body.get('detail')})")
-        assert_equal(len(cluster.get_records("p1")), write_count, "the number of records")
-
-
-def check_catch_up():
-    """With the smallest heap, each of these writes takes a whole region of the collector, twice its size."""
-    with Cluster(heap="2g", partition_count=1) as cluster:
-        teams = ["north", "south", "east"]
-        token = cluster.create_teams(teams, "nurse")
-        cluster.assign_patients({"p1": teams})
-        keys = hold_group(cluster, token, 116, 530_000)
+        token = cluster.create_teams(["north", "south", "east"], "nurse")
+        cluster.assign_patients({"p1": ["north", "south", "east"]})
         cluster.call_admin("POST", "export")
-        follower = cluster.list_replicas("north", token)[-1]
-        cluster.stop_nodes(follower)
-        cluster.call_admin("POST", "patients/p1/held/release", {"keys": keys}, timeout=60)
+        current, result, keys = {}, {}, []
+        for index in range(write_count if has_records else 0):
+            values = {f"r{record}-{index}": generate_text(value_bytes) for record in range(record_count)}
+            push_write(cluster, token, values, "applied")
+            current |= values
+        base_version = write_count if has_records else 0
+        for index in range(write_count):
+            values = {f"r{record}-{index}": generate_text(value_bytes) for record in range(record_count)}
+            after = [{"key": key} for key in keys[-1:]]
+            members = {"baseVersion": base_version, "after": after, "needsReview": True}
+            keys.append(push_write(cluster, token, values, "held", **members))
+            result |= values
 
-        cluster.heap = "384m"
-        cluster.start_node(follower)
+        review = cluster.call_admin("GET", HELD_PATH + keys[0], timeout=120)
+        cluster.call_admin("POST", HELD_PATH + "release", {"keys": keys}, timeout=120)
 
-        assert_true(cluster.wait_until_settled(), "the cluster did not settle")
-        events, _ = cluster.pull_until_current("north", token, nodes=[follower])
-        assert_equal(sum(len(event.get("records", [])) for event in events), len(keys), "the follower's records")
+        assert_equal([step["key"] for step in review["group"]], keys, "the reviewed group")
+        for name, expected in (("current", current), ("result", result)):
+            shown = {entry["record"]: entry[name]["text"] for entry in review["records"] if entry[name]}
+            assert_true(shown == expected, f"the review shows other values as {name}")
+        records = cluster.get_records("p1")
+        assert_true({record: fields["text"] for record, fields in records.items()} == result, "the released values")
 
 
 run_scenarios(
     {
-        "62 MB": functools.partial(check_release, 62),
-        "control: 10 MB": functools.partial(check_release, 10),
-        "a follower restarts with the smallest heap": check_catch_up,
+        "62 MB": functools.partial(check_release, 62, 1, 1_000_000, False),
+        # With the smallest heap, each of these values takes a whole region of the collector, twice its size.
+        "61 MB that replace 61 MB": functools.partial(check_release, 116, 1, 530_000, True),
+        "600,000 records": functools.partial(check_release, 60, 10_000, 40, True),
     }
 )

@@ -1,5 +1,7 @@
 """A large release that a leader with a large heap decides stops no follower with the smallest heap."""
 
+import functools
+
 from checks import assert_equal, assert_true, run_scenarios
 from cluster import Cluster, create_mutation, generate_text
 
@@ -36,36 +38,26 @@ def check_records(cluster, token, node, expected_count):
         assert_equal(len(records), expected_count, f"the number of records of {team} on the follower")
 
 
-def check_refusal():
+def check_release(is_follower_running):
     """With the smallest heap, each of these writes takes a whole region of the collector, twice its size."""
     with Cluster(heap=LARGE_HEAP, partition_count=1) as cluster:
         token, keys = hold_group(cluster, 116, 530_000)
         cluster.call_admin("POST", "export")
         follower = cluster.list_replicas("north", token)[-1]
         cluster.stop_nodes(follower)
-        start_with_heap(cluster, follower, SMALLEST_HEAP)
-
-        status, body = cluster.send_with_retry("POST", "/v1/admin/" + RELEASE_PATH, {"keys": keys}, timeout=60)
-        check_records(cluster, token, follower, len(keys) if status == 200 else 0)
-        assert_equal(status, 409, "the status of the release")
-        assert_true("the heap of" in body["detail"], f"the refusal does not name its cause: {body}")
-
-        cluster.stop_nodes(follower)
-        start_with_heap(cluster, follower, LARGE_HEAP)
-        cluster.call_admin("POST", RELEASE_PATH, {"keys": keys}, timeout=60)
-        check_records(cluster, token, follower, len(keys))
-
-
-def check_catch_up():
-    with Cluster(heap=LARGE_HEAP, partition_count=1) as cluster:
-        token, keys = hold_group(cluster, 62, 1_000_000)
-        follower = cluster.list_replicas("north", token)[-1]
-        cluster.stop_nodes(follower)
+        if is_follower_running:
+            start_with_heap(cluster, follower, SMALLEST_HEAP)
 
         cluster.call_admin("POST", RELEASE_PATH, {"keys": keys}, timeout=60)
-        start_with_heap(cluster, follower, SMALLEST_HEAP)
+        if not is_follower_running:
+            start_with_heap(cluster, follower, SMALLEST_HEAP)
 
         check_records(cluster, token, follower, len(keys))
 
 
-run_scenarios({"the follower runs": check_refusal, "the follower restarts with a smaller heap": check_catch_up})
+run_scenarios(
+    {
+        "the follower runs": functools.partial(check_release, True),
+        "the follower restarts with a smaller heap": functools.partial(check_release, False),
+    }
+)

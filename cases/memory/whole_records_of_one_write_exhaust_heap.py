@@ -30,7 +30,7 @@ def check_write(has_conflicts, is_reviewed):
                 "GET", f"/v1/admin/patients/p1/held/{write['key']}", timeout=40, retry_timeout=40
             )
             log_message(status, body.get("detail"))
-            assert_true(status in (200, 413), f"the review returned {status}: {body.get('detail')}")
+            assert_true(status == 200, f"the review returned {status}: {body.get('detail')}")
 
 
 run_scenarios(

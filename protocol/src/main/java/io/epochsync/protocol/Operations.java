@@ -2,6 +2,7 @@ package io.epochsync.protocol;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -174,6 +175,23 @@ public final class Operations {
       EncodedOperation.split(this).forEach(operation -> parts.add(operation.toOperations()));
     }
     return parts;
+  }
+
+  /** Returns the operations at {@code indexes}, in their order. */
+  public Operations selectOperations(BitSet indexes) {
+    if (indexes.cardinality() == createStructureReader().readCount()) {
+      return this;
+    }
+    if (indexes.isEmpty()) {
+      return EMPTY;
+    }
+    List<EncodedOperation> operations = EncodedOperation.split(this);
+    ByteWriter structure = new ByteWriter().writeVarint(indexes.cardinality());
+    ByteWriter values = new ByteWriter();
+    for (int index = indexes.nextSetBit(0); index >= 0; index = indexes.nextSetBit(index + 1)) {
+      operations.get(index).write(structure, values);
+    }
+    return join(structure, values);
   }
 
   /** Returns these operations without those whose record is in {@code records}. */

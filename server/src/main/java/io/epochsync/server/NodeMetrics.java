@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.Locale;
 import java.util.stream.Stream;
 
@@ -27,7 +28,9 @@ final class NodeMetrics {
   /** Returns what stops the listener for garbage collections. */
   static AutoCloseable registerMeters(
       MeterRegistry registry, Path dataDirectory, MemoryPool memory) {
-    for (MemoryGrant grant : MemoryGrant.values()) {
+    Gauge.builder("epochsync.memory.work.bytes", () -> memory.getUsedBytes(MemoryGrant.WORK))
+        .register(registry);
+    for (MemoryGrant grant : EnumSet.range(MemoryGrant.CACHE, MemoryGrant.JSON)) {
       String name = grant.name().toLowerCase(Locale.ROOT);
       Gauge.builder("epochsync.memory.granted.bytes", () -> memory.getGrantedBytes(grant))
           .tag("grant", name)

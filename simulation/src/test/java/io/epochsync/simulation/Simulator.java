@@ -157,7 +157,9 @@ final class Simulator {
     readAcrossTakeover();
     pollUntil(
         "every node has released its page memory",
-        () -> cluster.getNodes().stream().allMatch(node -> node.getPageMemoryBytes() == 0));
+        () ->
+            cluster.getNodes().stream()
+                .allMatch(node -> node.getPageMemoryBytes() + node.getWorkMemoryBytes() == 0));
     scheduler.runFor(1);
   }
 

@@ -41,6 +41,11 @@ public final class RocksStoreProvider implements StoreProvider {
     volume = new VolumeProbe(database.getDirectory());
   }
 
+  /** Returns the part of {@code heapBytes} that the open snapshots of a process can take. */
+  public static long computeSnapshotBytes(long heapBytes) {
+    return heapBytes / 16;
+  }
+
   /**
    * Returns the most table files that are open at once: a quarter of the process's limit, up to
    * 4,096.

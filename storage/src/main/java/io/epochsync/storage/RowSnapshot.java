@@ -24,7 +24,8 @@ final class RowSnapshot {
   private static final long MAX_SPILLED_BYTES = 4L << 30;
 
   /** The heap for the keys of the saved rows. A node sends up to four snapshots at once. */
-  private static final long MAX_SAVED_BYTES = Runtime.getRuntime().maxMemory() / 48;
+  private static final long MAX_SAVED_BYTES =
+      RocksStoreProvider.computeSnapshotBytes(Runtime.getRuntime().maxMemory()) / 4;
 
   private static final int ENTRY_OVERHEAD_BYTES = 112;
 

@@ -28,6 +28,7 @@ import io.epochsync.cluster.data.admission.DataPlaneConfig;
 import io.epochsync.cluster.data.admission.DecisionCounter;
 import io.epochsync.cluster.data.admission.Shortage;
 import io.epochsync.cluster.data.admission.ShortageGuard;
+import io.epochsync.cluster.data.admission.WorkMemory;
 import io.epochsync.cluster.data.authorization.ReviewerFence;
 import io.epochsync.cluster.data.authorization.SuspensionFence;
 import io.epochsync.cluster.data.authorization.SuspensionPoll;
@@ -195,6 +196,7 @@ final class ShardDataPlane implements DataPlane {
   private final DeviceConfirmations devices;
   private final ShardEraser eraser;
   private final ReaderBalancer balancer;
+  private final WorkMemory workMemory;
   private final AdmissionQueues queues;
   private final PartitionTable<PartitionReplica> replicas = new PartitionTable<>();
   private final StalledDestinations stalledDestinations = new StalledDestinations();
@@ -255,6 +257,7 @@ final class ShardDataPlane implements DataPlane {
             config.requestTimeoutMillis(),
             memory.getGrantedBytes(MemoryGrant.PUSHES) / 16);
 
+    workMemory = new WorkMemory(loop, memory.getGrantedBytes(MemoryGrant.WORK), this::makeRoom);
     queues = new AdmissionQueues(loop, memory);
     balancer =
         new ReaderBalancer(
@@ -320,14 +323,7 @@ final class ShardDataPlane implements DataPlane {
     reportService = new NodeReportService(loop, view, cursors, router, directories, devices);
     heldWriteService =
         new HeldWrites(
-            config.getMaxReviewBytes(),
-            loop,
-            view,
-            hashes,
-            router,
-            adminRouter,
-            directories,
-            this::createPatientRead);
+            loop, view, hashes, router, adminRouter, directories, this::createPatientRead);
     attachments =
         new Attachments(
             shard,
@@ -368,8 +364,8 @@ final class ShardDataPlane implements DataPlane {
             builds,
             caches,
             pageMemory,
-            queues.smallHandoffs,
-            queues.largeHandoffs)
+            workMemory,
+            queues.smallHandoffs)
         .schedule();
     new DigestChecker(loop, rpc, view, replicas).schedule();
     Retention.schedule(loop, config, replicas);
@@ -391,8 +387,7 @@ final class ShardDataPlane implements DataPlane {
             router,
             builds,
             caches,
-            queues.loads,
-            pageMemory,
+            workMemory,
             backlog,
             bulkLoad,
             decisions,
@@ -538,6 +533,14 @@ final class ShardDataPlane implements DataPlane {
         .orElse(0);
   }
 
+  /** Evicts the images above their grant before a job of {@code byteCount} decodes another. */
+  private void makeRoom(long byteCount) {
+    caches.images().recordLoad(byteCount);
+    if (byteCount > caches.images().getBudgetBytes()) {
+      loop.executeUrgent(caches::trimAll);
+    }
+  }
+
   private PartitionLeader createLeader(PartitionReplica replica) {
     PartitionLeader leader =
         new PartitionLeader(
@@ -550,7 +553,6 @@ final class ShardDataPlane implements DataPlane {
             queues.bulkWrites,
             queues.purges,
             queues.smallHandoffs,
-            queues.largeHandoffs,
             queues.outboxBatches,
             dataPlanes.heldWriteQuota,
             shortages,

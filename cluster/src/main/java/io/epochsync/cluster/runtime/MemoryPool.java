@@ -6,23 +6,25 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Divides a part of the heap, and the cache outside it, among a node's caches, buffers and queues.
- * Each consumer enforces its own grant and reports its usage. Thread-safe.
+ * The one budget of a node. It divides the heap, and the cache outside it, among all consumers
+ * whose size depends on the load. Each consumer enforces its own grant and reports its usage.
+ * Thread-safe.
  */
 public final class MemoryPool {
   /** A node does not start with a smaller heap. */
   public static final int MIN_HEAP_MEGABYTES = 384;
 
-  /** The rest holds connections and the data of running tasks, and is the collector's reserve. */
-  private static final int HEAP_PERCENT = 60;
+  /** The rest holds connections, teams and short jobs' data, and is the collector's reserve. */
+  public static final int HEAP_PERCENT = 85;
 
   /** The default size of {@link MemoryGrant#CACHE}, relative to the heap. */
   private static final int CACHE_PERCENT = 75;
 
-  private final long totalBytes;
+  private final long sharedBytes;
   private final Map<MemoryGrant, Long> grantedBytes = new EnumMap<>(MemoryGrant.class);
   private final List<UsageSource> sources = new CopyOnWriteArrayList<>();
   private final List<MemoryPool> slices = new CopyOnWriteArrayList<>();
@@ -37,22 +39,26 @@ public final class MemoryPool {
    */
   public MemoryPool(long heapBytes, Map<MemoryGrant, Long> overrides) {
     parent = null;
-    totalBytes = heapBytes * HEAP_PERCENT / 100;
-    long remainingBytes = totalBytes;
+    long remainingBytes = heapBytes * HEAP_PERCENT / 100;
     grantedBytes.put(
         MemoryGrant.CACHE,
         overrides.getOrDefault(MemoryGrant.CACHE, getDefaultCacheBytes(heapBytes)));
     for (MemoryGrant grant : EnumSet.complementOf(EnumSet.of(MemoryGrant.CACHE))) {
-      long byteCount = overrides.getOrDefault(grant, totalBytes * grant.defaultPercent / 100);
+      long byteCount = overrides.getOrDefault(grant, heapBytes * grant.defaultThousandths / 1000);
       grantedBytes.put(grant, byteCount);
       remainingBytes -= byteCount;
     }
     grantedBytes.merge(MemoryGrant.BLOCKS, remainingBytes, Long::sum);
+    sharedBytes =
+        Stream.of(MemoryGrant.values())
+            .filter(MemoryGrant::isShared)
+            .mapToLong(this::getGrantedBytes)
+            .sum();
   }
 
   private MemoryPool(MemoryPool parent, int sliceCount) {
     this.parent = parent;
-    totalBytes = parent.totalBytes / sliceCount;
+    sharedBytes = parent.sharedBytes / sliceCount;
     parent.grantedBytes.forEach(
         (grant, byteCount) -> grantedBytes.put(grant, byteCount / sliceCount));
   }
@@ -69,11 +75,6 @@ public final class MemoryPool {
 
   public static long getDefaultCacheBytes(long heapBytes) {
     return heapBytes * CACHE_PERCENT / 100;
-  }
-
-  /** Returns the sum of the grants on the heap. */
-  public long getTotalBytes() {
-    return totalBytes;
   }
 
   public long getGrantedBytes(MemoryGrant grant) {
@@ -103,15 +104,14 @@ public final class MemoryPool {
 
   /** Returns what the other consumers leave for {@link MemoryGrant#BLOCKS}; it can be negative. */
   public long getSpareBytes() {
-    return totalBytes
+    return sharedBytes
         - sumOtherBytes()
         - (parent == null ? 0 : parent.sumOtherBytes() / parent.slices.size());
   }
 
   private long sumOtherBytes() {
     return usedBytes.entrySet().stream()
-        .filter(
-            usage -> usage.getKey() != MemoryGrant.BLOCKS && usage.getKey() != MemoryGrant.CACHE)
+        .filter(usage -> usage.getKey() != MemoryGrant.BLOCKS && usage.getKey().isShared())
         .mapToLong(Map.Entry::getValue)
         .sum();
   }

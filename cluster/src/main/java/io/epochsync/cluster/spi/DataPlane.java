@@ -106,7 +106,7 @@ public interface DataPlane {
   }
 
   default NodeCapacity measureCapacity() {
-    return new NodeCapacity(Long.MAX_VALUE, 0, Long.MAX_VALUE);
+    return new NodeCapacity(Long.MAX_VALUE, 0);
   }
 
   /** Takes the changes of other nodes' capacities. Each answer to a heartbeat calls this method. */

@@ -7,9 +7,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param freeBytes a lower bound of its disk's free space, or {@link Long#MAX_VALUE} if unmeasured
  * @param reserveBytes the part of the free space that no new data may use
- * @param releaseLimitBytes the size of the largest release that its heap permits
  */
-public record NodeCapacity(long freeBytes, long reserveBytes, long releaseLimitBytes) {
+public record NodeCapacity(long freeBytes, long reserveBytes) {
   /** The space above the reserve keeps this many bits, so it is at most 1/64 too low. */
   private static final int SIGNIFICANT_BIT_COUNT = 7;
 
@@ -20,6 +19,6 @@ public record NodeCapacity(long freeBytes, long reserveBytes, long releaseLimitB
   public NodeCapacity roundDown() {
     long spareBytes = Math.max(0, freeBytes - reserveBytes);
     long stepBytes = Math.max(1, Long.highestOneBit(spareBytes) >> (SIGNIFICANT_BIT_COUNT - 1));
-    return new NodeCapacity(freeBytes - spareBytes % stepBytes, reserveBytes, releaseLimitBytes);
+    return new NodeCapacity(freeBytes - spareBytes % stepBytes, reserveBytes);
   }
 }

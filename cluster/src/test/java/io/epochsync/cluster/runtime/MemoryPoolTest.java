@@ -11,8 +11,9 @@ final class MemoryPoolTest {
 
   @Test
   void defaultSharesAddUpToThePool() {
-    assertThat(Arrays.stream(MemoryGrant.values()).mapToInt(grant -> grant.defaultPercent).sum())
-        .isEqualTo(100);
+    assertThat(
+            Arrays.stream(MemoryGrant.values()).mapToInt(grant -> grant.defaultThousandths).sum())
+        .isEqualTo(10 * MemoryPool.HEAP_PERCENT);
   }
 
   @Test
@@ -22,7 +23,7 @@ final class MemoryPoolTest {
     assertThat(pool.getGrantedBytes(MemoryGrant.REQUESTS)).isEqualTo(70_000);
     assertThat(pool.getGrantedBytes(MemoryGrant.BLOCKS)).isEqualTo(8_000);
     assertThat(Arrays.stream(MemoryGrant.values()).mapToLong(pool::getGrantedBytes).sum())
-        .isEqualTo(600_000 + 750_000);
+        .isEqualTo(850_000 + 750_000);
   }
 
   @Test
@@ -34,6 +35,7 @@ final class MemoryPoolTest {
     pool.trackUsage(MemoryGrant.PAGES, () -> 40_000);
 
     pool.trackUsage(MemoryGrant.CACHE, () -> 700_000);
+    pool.trackUsage(MemoryGrant.WORK, () -> 100_000);
     pool.sampleUsage();
 
     assertThat(pool.getUsedBytes(MemoryGrant.RESPONSES)).isEqualTo(3_000);
@@ -55,6 +57,6 @@ final class MemoryPoolTest {
     assertThat(first.getGrantedBytes(MemoryGrant.PAGES))
         .isEqualTo(pool.getGrantedBytes(MemoryGrant.PAGES) / 2);
     assertThat(pool.getUsedBytes(MemoryGrant.PAGES)).isEqualTo(30_000);
-    assertThat(first.getSpareBytes()).isEqualTo(pool.getTotalBytes() / 2 - 11_000);
+    assertThat(first.getSpareBytes()).isEqualTo(300_000 - 11_000);
   }
 }

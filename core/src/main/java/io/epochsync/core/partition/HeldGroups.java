@@ -56,13 +56,13 @@ final class HeldGroups {
     }
   }
 
-  Basis getBasis(HeldMutation held) {
+  private Basis getBasis(HeldMutation held) {
     Basis derived = derivedBases.get(held.write().key());
     return Objects.requireNonNull(derived == null ? held.basis() : derived);
   }
 
   /** Returns {@code held} with what its stored basis lacks. */
-  HeldMutation completeBasis(HeldMutation held) {
+  private HeldMutation completeBasis(HeldMutation held) {
     Basis derived = derivedBases.get(held.write().key());
     return derived == null ? held : held.withBasis(derived);
   }

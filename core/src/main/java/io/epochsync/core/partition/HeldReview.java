@@ -5,13 +5,8 @@ import io.epochsync.core.patient.CommitLog;
 import io.epochsync.core.patient.HeldMutation;
 import io.epochsync.core.patient.HeldWrite;
 import io.epochsync.core.patient.PatientImage;
-import io.epochsync.core.patient.RecordStatus;
-import io.epochsync.protocol.Operations;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * What an administrator needs to decide on a held write, or to read a discarded one.
@@ -20,22 +15,22 @@ import java.util.stream.Stream;
  * @param plan the release of the write's group, which has no steps if the write is discarded
  * @param commits by version, the known commits and one for each step of {@code plan}
  * @param isCopied whether the write is discarded because a reviewer has copied it into the chart
- * @param deletedRecords those records of {@code plan} that have been deleted
  */
 public record HeldReview(
     HeldMutation held,
     long version,
     ReleasePlan plan,
     Map<Long, CommitLog.Commit> commits,
-    boolean isCopied,
-    Set<String> deletedRecords) {
-  /** Reviews {@code held}, which is in the ledger of {@code image}. */
+    boolean isCopied) {
+  /**
+   * Reviews {@code held}, which is in the ledger of {@code image}. The result retains the image.
+   */
   public static HeldReview create(PatientImage image, HeldMutation held, Hashes hashes) {
     List<String> keys = List.of(held.write().key());
     ReleasePlan plan = ReleasePlan.create(image, keys, hashes);
     Map<Long, CommitLog.Commit> commits = image.getLedger().getCommits().decodeCommits();
     long version = image.getVersion();
-    for (ReleasePlan.Step step : plan.steps()) {
+    for (ReleasePlan.Step step : plan.getSteps()) {
       HeldWrite write = step.held().write();
       commits.put(++version, new CommitLog.Commit(write.author().user(), write.getArrivalMillis()));
     }
@@ -44,17 +39,6 @@ public record HeldReview(
         image.getVersion(),
         plan,
         commits,
-        held.discard() != null && WriteStatus.hasCopy(image, held.write().key()),
-        plan.records().stream()
-            .filter(record -> image.getStatus(record) == RecordStatus.DELETED)
-            .collect(Collectors.toSet()));
-  }
-
-  /** Returns everything in the review that has field values. */
-  public List<Operations> listRecordData() {
-    return Stream.concat(
-            Stream.of(held.operations(), plan.current(), plan.result()),
-            plan.steps().stream().map(step -> step.held().operations()))
-        .toList();
+        held.discard() != null && WriteStatus.hasCopy(image, held.write().key()));
   }
 }

@@ -157,6 +157,7 @@ final class MutationApplier {
         return createResult(decided.outcomes());
       }
       home.cancelDecisions();
+      partition.largeReleases.discardDecision(home);
       progress = new PartialReview.Progress(decided, timeMillis, 0, home.getVersion());
     }
     Team team = Objects.requireNonNull(partition.findTeam(review.team()));

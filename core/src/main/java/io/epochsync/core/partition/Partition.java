@@ -70,6 +70,7 @@ public final class Partition {
   final PatientStorage storage;
   final IncomingHandoffs incomingHandoffs = new IncomingHandoffs(this);
   final PartialReview partialReview;
+  final LargeReleases largeReleases;
   final RestoreApplier restoreApplier = new RestoreApplier(this);
   private final OutgoingHandoffs outgoingHandoffs = new OutgoingHandoffs(this);
   private final BuildCache cache;
@@ -116,6 +117,7 @@ public final class Partition {
     storage =
         new PatientStorage(store, config.hashes(), config.contentSizes(), this::getAppliedIndex);
     partialReview = new PartialReview(store, config.maxPartBytes());
+    largeReleases = new LargeReleases(config, store);
     fingerprints = new LogFingerprints(store, config.hashes());
     heldListing = new HeldListing(this);
     exportLog = new ExportLog(changes, config.hashes());

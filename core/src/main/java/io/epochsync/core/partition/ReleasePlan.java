@@ -1,302 +1,172 @@
 package io.epochsync.core.partition;
 
 import io.epochsync.core.model.Hashes;
-import io.epochsync.core.patient.Basis;
 import io.epochsync.core.patient.ConflictFinder;
+import io.epochsync.core.patient.ContentSizes;
 import io.epochsync.core.patient.HeldMutation;
-import io.epochsync.core.patient.HeldWrite;
+import io.epochsync.core.patient.PatientCopy;
 import io.epochsync.core.patient.PatientImage;
 import io.epochsync.core.patient.RecordDraft;
-import io.epochsync.core.patient.SeenVersions;
-import io.epochsync.protocol.Mutation;
+import io.epochsync.core.patient.RecordStatus;
 import io.epochsync.protocol.MutationResult;
 import io.epochsync.protocol.Operations;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.BitSet;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
-import java.util.function.BinaryOperator;
-import java.util.function.Consumer;
-import java.util.function.Function;
-import java.util.function.Predicate;
+import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What the release of whole groups of held writes would do. Reviews show it, and releases carry it
- * out.
- *
- * @param records the IDs that the writes name
- * @param current a {@code CREATE} operation for each of {@code records} that is live
- * @param result the same after the release
+ * out. It has no field values, and reads them from its image on demand; see {@link ReleaseInput}.
+ * Not thread-safe.
  */
-public record ReleasePlan(
-    List<Step> steps, Set<String> records, Operations current, Operations result) {
-  /** The objects that a plan has for one record ID of a write, in units of its input. */
-  private static final long RECORD_OVERHEAD_BYTES = 192;
+public final class ReleasePlan {
+  /** A plan holds about this many copies of one range of its input. */
+  private static final int COPY_COUNT = 4;
 
-  /** From the step that exceeds this count, conflicts and overwrites name only their records. */
-  private static final int MAX_FIELD_CONFLICTS = 50_000;
+  private final PatientImage image;
+  private final ReleaseInput input;
+  private final List<Step> steps;
+  private final RecordDraft.Growth growth;
 
   /**
    * The release of one write, after the earlier steps.
    *
-   * @param operations those that are applied
+   * @param held only the record IDs of its operations are valid; see {@link #readOperations}
+   * @param recreations a bit for each update that becomes a create
    * @param dependsOn the earlier steps that it depends on
    * @param missingDependencies the keys that it depends on, and that are neither held nor applied
    * @param isCopy whether it can take effect only as a mutation of the reviewer
    * @param conflicts the failed guards, and then the changes that its author has not seen
    * @param overwrites what would conflict without the write's overwrite fields
+   * @param changedRecords its records that have changed since the reviewed version, if one is given
    */
   public record Step(
       HeldMutation held,
-      Operations operations,
+      BitSet recreations,
       List<String> dependsOn,
       List<String> missingDependencies,
       boolean isCopy,
       List<ConflictFinder.Finding> conflicts,
-      List<MutationResult.Conflict> overwrites) {
+      List<MutationResult.Conflict> overwrites,
+      List<String> changedRecords) {
     public String getKey() {
       return held.write().key();
     }
   }
 
-  /** The steps of a plan, and the {@code draft} of {@code records} after them. */
-  record Trial(List<Step> steps, Set<String> records, RecordDraft draft) {}
+  /**
+   * A record that the writes name, as a {@code CREATE} operation before and after the release. That
+   * is null unless the record is live.
+   */
+  public record RecordChange(
+      String record,
+      @Nullable Operations current,
+      @Nullable Operations result,
+      boolean isDeleted) {}
+
+  /** Plans {@code input}. It can miss. */
+  ReleasePlan(
+      PatientImage image, ReleaseInput input, @Nullable Long reviewedVersion, Hashes hashes) {
+    this.image = image;
+    this.input = input;
+    ReleasePlanner planner = new ReleasePlanner(image, input, reviewedVersion, hashes);
+    RecordDraft.Growth total = RecordDraft.Growth.NONE;
+    for (int index = 0; index < input.getRangeCount(); index++) {
+      total = total.addGrowth(planner.planRange(input.loadRange(index)));
+    }
+    growth = total;
+    steps = planner.getSteps();
+  }
 
   /** Plans the groups of those {@code keys} that are held. It can miss. */
   public static ReleasePlan create(PatientImage image, List<String> keys, Hashes hashes) {
-    HeldGroups groups = new HeldGroups(image);
-    Trial trial = tryWrites(image, groups, groups.listGroups(keys), hashes);
-    return new ReleasePlan(
-        trial.steps,
-        trial.records,
-        image.encodeRecords(trial.records),
-        trial.draft.encodeRecords());
+    List<HeldMutation> writes = new HeldGroups(image).listGroups(keys);
+    return new ReleasePlan(image, new ReleaseInput(image, writes, hashes), null, hashes);
+  }
+
+  /** Returns about the memory of any plan for {@code home}, without its image. */
+  public static long estimateBytes(PatientCopy home, ContentSizes sizes) {
+    return COPY_COUNT
+        * Math.min(home.getRecordBytesBound() + home.getHeldBytes(), sizes.getMaxPlanBytes());
   }
 
   /**
-   * Returns about the size of the writes and records that a plan of {@code keys} loads. It keeps
-   * none of them in memory.
-   */
-  public static long countInputBytes(PatientImage image, List<String> keys) {
-    return countWriteInputBytes(image, new HeldGroups(image).listGroups(keys));
-  }
-
-  static long countWriteInputBytes(PatientImage image, List<HeldMutation> writes) {
-    return writes.stream().mapToLong(ReleasePlan::countWriteBytes).sum()
-        + image.countPageBytes(writes.stream().flatMap(held -> listRecords(held).stream()));
-  }
-
-  private static long countWriteBytes(HeldMutation held) {
-    Basis basis = held.basis();
-    int recordCount = listRecords(held).size();
-    int sourceCount = basis == null ? 0 : basis.sources().size() + basis.guards().size();
-    return held.write().byteCount()
-        + RECORD_OVERHEAD_BYTES * Math.max(recordCount, sourceCount / 2);
-  }
-
-  /**
-   * Returns why a plan with {@code inputBytes} exceeds {@code maxBytes}, which is the limit of
-   * {@code nodeDescription}, or null if it fits.
-   */
-  public static @Nullable String findExceededLimit(
-      long inputBytes, long maxBytes, String nodeDescription) {
-    return inputBytes <= maxBytes
-        ? null
-        : "the groups and their records have %d bytes, and the heap of %s permits %d at once"
-            .formatted(inputBytes, nodeDescription, maxBytes);
-  }
-
-  /**
-   * Passes the steps of the groups of {@code keys} to {@code visitor}, in plans of at most {@code
-   * maxBytes}. It omits a larger group. The image must not be cached.
+   * Passes the steps of the groups of {@code keys} to {@code visitor} with their operations, in
+   * plans of at most {@code maxBytes}. It omits a larger group. The image must not be cached.
    */
   public static void visitSteps(
-      PatientImage image, List<String> keys, long maxBytes, Hashes hashes, Consumer<Step> visitor) {
+      PatientImage image,
+      List<String> keys,
+      long maxBytes,
+      Hashes hashes,
+      BiConsumer<Step, Operations> visitor) {
     HeldGroups groups = new HeldGroups(image);
     Set<String> visitedKeys = new HashSet<>();
     Deque<List<String>> parts = new ArrayDeque<>(List.of(keys));
     while (!parts.isEmpty()) {
       List<String> part = parts.pop().stream().filter(key -> !visitedKeys.contains(key)).toList();
-      List<HeldMutation> writes = groups.listGroups(part);
-      if (countWriteInputBytes(image, writes) <= maxBytes) {
-        tryWrites(image, groups, writes, hashes).steps.forEach(visitor);
+      ReleaseInput input = new ReleaseInput(image, groups.listGroups(part), hashes);
+      if (input.getByteCount() <= maxBytes) {
+        ReleasePlan plan = new ReleasePlan(image, input, null, hashes);
+        plan.steps.forEach(step -> visitor.accept(step, plan.readOperations(step)));
         image.unloadPages();
       } else if (part.size() > 1) {
         parts.push(part.subList(part.size() / 2, part.size()));
         parts.push(part.subList(0, part.size() / 2));
         continue;
       }
-      writes.forEach(held -> visitedKeys.add(held.write().key()));
+      input.writes.forEach(held -> visitedKeys.add(held.write().key()));
     }
   }
 
-  /** Plans {@code writes}, which are whole {@code groups} in order. It can miss. */
-  static Trial tryWrites(
-      PatientImage image, HeldGroups groups, List<HeldMutation> writes, Hashes hashes) {
-    Set<String> records = new TreeSet<>();
-    Set<String> sourceKeys = new TreeSet<>();
-    for (HeldMutation held : writes) {
-      records.addAll(listRecords(held));
-      groups.getBasis(held).listDependencies().forEach(source -> sourceKeys.add(source.key()));
-    }
-    image.loadKeys(sourceKeys);
-    List<HeldMutation> loaded =
-        image.readHeldMutations(writes.stream().map(held -> held.write().key()).toList());
-    Planner planner = new Planner(image, new RecordDraft(image, records, hashes), hashes);
-
-    List<Step> steps = new ArrayList<>();
-    loaded.forEach(
-        held -> steps.add(planner.planStep(groups.completeBasis(held), groups.getBasis(held))));
-    return new Trial(steps, records, planner.draft);
+  public List<Step> getSteps() {
+    return steps;
   }
 
-  /** Returns the records that {@code held} writes, or that it needs to be unchanged. */
-  static List<String> listRecords(HeldMutation held) {
-    Basis basis = held.basis();
-    return Stream.concat(
-            held.operations().listRecords().stream(),
-            basis == null ? Stream.empty() : basis.listUnwrittenRecords(held.operations()).stream())
-        .toList();
+  /** Returns which size limit the patient would exceed, or null. It can miss. */
+  @Nullable String findExceededLimit() {
+    return growth.findExceededLimit(image);
   }
 
-  /** Checks one write after another, like a push. */
-  private static final class Planner {
-    final RecordDraft draft;
-    private final PatientImage image;
-    private final Hashes hashes;
+  /**
+   * Returns the operations of the write of {@code step}. A large plan reads the store, and throws
+   * {@link OutdatedImageException} if a fold has replaced a page since.
+   */
+  public Operations readOperations(Step step) {
+    return input.readOperations(step.held);
+  }
 
-    /** Prefers the last stored change, because a release can overwrite its own earlier writes. */
-    private final BinaryOperator<ConflictFinder.Finding> selectFinding;
+  /** Returns the records in ID order, one range at a time. See {@link #readOperations}. */
+  public Stream<RecordChange> streamRecords() {
+    return IntStream.range(0, input.getRangeCount())
+        .boxed()
+        .flatMap(index -> streamRange(input.loadRange(index)));
+  }
 
-    private final Map<String, Long> plannedVersions = new HashMap<>();
-    private final Set<String> copiedKeys = new HashSet<>();
-    private long conflictCount;
-
-    Planner(PatientImage image, RecordDraft draft, Hashes hashes) {
-      this.image = image;
-      this.draft = draft;
-      this.hashes = hashes;
-      selectFinding =
-          BinaryOperator.maxBy(
-              Comparator.comparing(
-                      (ConflictFinder.Finding finding) -> finding.version() <= image.getVersion())
-                  .thenComparingLong(ConflictFinder.Finding::version));
+  private Stream<RecordChange> streamRange(ReleaseInput.Range range) {
+    for (int index : range.writeIndexes) {
+      range.draft.applyOperations(
+          range.readSelectedOperations(index),
+          image.getVersion() + index + 1,
+          /* authorHash= */ 0,
+          /* timeMillis= */ 1);
     }
-
-    Step planStep(HeldMutation held, Basis basis) {
-      HeldWrite write = held.write();
-      List<Basis.Source> sources =
-          basis.listDependencies().stream().map(this::resolveSource).toList();
-      List<String> dependsOn = listKeys(sources, source -> source.version() > image.getVersion());
-      List<String> missing =
-          listKeys(sources, source -> source.version() == Basis.Source.NOT_APPLIED);
-      boolean isCopy =
-          write.reason() == MutationResult.Reason.KEY_EXPIRED
-              || basis.isLost()
-              || !missing.isEmpty()
-              || dependsOn.stream().anyMatch(copiedKeys::contains);
-      // Without after, a device has seen its earlier writes of this release, but no other of its
-      // own.
-      long authorHash = hashes.hashPair(hashes.hashAuthor(write.author()), image.getVersion());
-      boolean hasSeenNothing = basis.isLost() || held.baseVersion() == Mutation.UNSEEN_PATIENT;
-      Function<Basis.Policies, SeenVersions> createSeen =
-          policies ->
-              new SeenVersions(
-                  hasSeenNothing ? SeenVersions.NOTHING : held.baseVersion(),
-                  sources,
-                  policies,
-                  basis.isStated() || write.author().isAdministrator()
-                      ? SeenVersions.NO_AUTHOR
-                      : authorHash);
-      SeenVersions seen = createSeen.apply(basis.policies());
-      List<String> unwrittenRecords = basis.listUnwrittenRecords(held.operations());
-      // Violations come first, because refusals and tablets get only the first conflicts.
-      List<ConflictFinder.Finding> conflicts =
-          new ArrayList<>(draft.findViolations(basis.guards(), held.operations()));
-      conflicts.addAll(findConflicts(held.operations(), seen));
-      for (String record : unwrittenRecords) {
-        List<ConflictFinder.Finding> findings =
-            findConflicts(ConflictFinder.createEmptyUpdates(List.of(record)), seen);
-        // Merging at once bounds the memory. The count then remains above the limit.
-        if (conflictCount + conflicts.size() + findings.size() > MAX_FIELD_CONFLICTS) {
-          conflictCount += findings.size();
-          findings = mergeFindingsByRecord(findings);
-        }
-        conflicts.addAll(findings);
-      }
-      for (String record :
-          image.listPossibleUnseenPurges(unwrittenRecords, seen.getLowestVersion())) {
-        conflicts.add(new ConflictFinder.Finding(new MutationResult.Conflict(record, null), 0));
-      }
-      List<MutationResult.Conflict> overwrites =
-          basis.policies().overwriteFields().isEmpty()
-              ? List.of()
-              : listOverwrites(held, createSeen.apply(Basis.Policies.NONE), conflicts);
-      conflictCount += conflicts.size() + overwrites.size();
-      if (conflictCount > MAX_FIELD_CONFLICTS) {
-        conflicts = mergeFindingsByRecord(conflicts);
-        overwrites =
-            overwrites.stream().map(MutationResult.Conflict::omitField).distinct().toList();
-      }
-      Operations operations =
-          draft.applyOperations(held.operations(), authorHash, Math.max(1, write.heldAtMillis()));
-      plannedVersions.put(write.key(), draft.getVersion());
-      if (isCopy) {
-        copiedKeys.add(write.key());
-      }
-      return new Step(held, operations, dependsOn, missing, isCopy, conflicts, overwrites);
-    }
-
-    /** A result that lacks fields exceeds the limit of the plan, which then merges all of it. */
-    private List<ConflictFinder.Finding> findConflicts(Operations operations, SeenVersions seen) {
-      return draft.findConflicts(operations, seen, MAX_FIELD_CONFLICTS, selectFinding);
-    }
-
-    /** Returns one finding for each record. */
-    private List<ConflictFinder.Finding> mergeFindingsByRecord(
-        List<ConflictFinder.Finding> findings) {
-
-      Map<MutationResult.Conflict, ConflictFinder.Finding> merged = new LinkedHashMap<>();
-      for (ConflictFinder.Finding finding : findings) {
-        MutationResult.Conflict conflict = finding.conflict().omitField();
-        merged.merge(
-            conflict, new ConflictFinder.Finding(conflict, finding.version()), selectFinding);
-      }
-      return List.copyOf(merged.values());
-    }
-
-    private List<MutationResult.Conflict> listOverwrites(
-        HeldMutation held, SeenVersions withoutPolicies, List<ConflictFinder.Finding> conflicts) {
-      Set<ConflictFinder.Finding> reported = new HashSet<>(conflicts);
-      return findConflicts(held.operations(), withoutPolicies).stream()
-          .filter(finding -> !reported.contains(finding) && finding.conflict().field() != null)
-          .map(ConflictFinder.Finding::conflict)
-          .toList();
-    }
-
-    private Basis.Source resolveSource(Basis.Source source) {
-      if (source.version() != Basis.Source.NOT_APPLIED) {
-        return source;
-      }
-      Long planned = plannedVersions.get(source.key());
-      return new Basis.Source(
-          source.key(),
-          planned == null ? image.findAppliedVersion(source.key()) : planned,
-          source.suppliedHashes());
-    }
-
-    private static List<String> listKeys(
-        List<Basis.Source> sources, Predicate<Basis.Source> filter) {
-      return sources.stream().filter(filter).map(Basis.Source::key).distinct().toList();
-    }
+    return range.records.stream()
+        .map(
+            record ->
+                new RecordChange(
+                    record,
+                    image.getStatus(record) == RecordStatus.LIVE
+                        ? image.encodeRecords(List.of(record))
+                        : null,
+                    range.draft.encodeRecord(record),
+                    image.getStatus(record) == RecordStatus.DELETED));
   }
 }

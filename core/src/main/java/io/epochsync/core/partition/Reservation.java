@@ -15,9 +15,6 @@ import java.util.List;
  * writes, and the copies for other teams. Owned by the state thread.
  */
 public final class Reservation {
-  /** The largest {@link ReleasePlan#countInputBytes} that every follower can apply. */
-  final long followerLimitBytes;
-
   private final HoldQuota quota;
   private final List<PendingEntry> entries = new ArrayList<>(0);
   private final List<Hold> holds = new ArrayList<>(0);
@@ -28,12 +25,7 @@ public final class Reservation {
   private record Hold(int mutationIndex, Author author, int byteCount) {}
 
   public Reservation(HoldQuota quota) {
-    this(quota, Long.MAX_VALUE);
-  }
-
-  public Reservation(HoldQuota quota, long followerLimitBytes) {
     this.quota = quota;
-    this.followerLimitBytes = followerLimitBytes;
   }
 
   /** Frees everything. Call it only if the command has certainly not entered the log. */

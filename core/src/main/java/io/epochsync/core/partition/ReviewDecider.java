@@ -3,7 +3,7 @@ package io.epochsync.core.partition;
 import io.epochsync.core.command.Command;
 import io.epochsync.core.command.ReviewStep;
 import io.epochsync.core.command.WriteOutcome;
-import io.epochsync.core.model.Author;
+import io.epochsync.core.model.Hashes;
 import io.epochsync.core.patient.ConflictFinder;
 import io.epochsync.core.patient.HeldMutation;
 import io.epochsync.core.patient.HeldTotals;
@@ -11,7 +11,6 @@ import io.epochsync.core.patient.HeldWrite;
 import io.epochsync.core.patient.KeyOutcome;
 import io.epochsync.core.patient.PatientCopy;
 import io.epochsync.core.patient.PatientImage;
-import io.epochsync.core.patient.SeenVersions;
 import io.epochsync.protocol.MutationResult;
 import io.epochsync.protocol.MutationResult.Conflict;
 import io.epochsync.protocol.MutationResult.Reason;
@@ -30,10 +29,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides one review of a patient's held writes. It stores nothing, and every method can miss. */
 public final class ReviewDecider {
-
-  /** Stands for the device of a released write, whose own device has not seen it in the chart. */
-  private static final String RELEASE_DEVICE = "~";
-
   /** A refusal lists this many conflicts or missing keys, so that it fits a log entry. */
   private static final int MAX_LISTED_CAUSES = 1000;
 
@@ -43,6 +38,16 @@ public final class ReviewDecider {
   private final long keyHorizonMillis;
   private final List<ReviewStep> steps = new ArrayList<>();
   private final Map<String, WriteOutcome> outcomes = new HashMap<>();
+
+  private long releasedBytes;
+
+  /**
+   * What a review does.
+   *
+   * @param releasedBytes the size of the writes that it applies
+   */
+  record Result(
+      List<ReviewStep> steps, HeldTotals held, List<WriteOutcome> outcomes, long releasedBytes) {}
 
   public ReviewDecider(PatientImage image, long keyHorizonMillis, List<String> keys) {
     this.image = image;
@@ -61,37 +66,46 @@ public final class ReviewDecider {
     if (home == null || home.getRole() != PatientCopy.Role.HOME || partition.hasFullOutbox(home)) {
       return review;
     }
-    ReviewDecider decider =
-        new ReviewDecider(home.getDecidedImage(), home.getKeyHorizonMillis(), review.keys());
     List<String> reviewerTeams = review.reviewerTeams();
-    if (reviewerTeams != null
-        && Collections.disjoint(
-            reviewerTeams,
-            partition.getHeldListing().listReviewTeams(review.patient(), home.getAssignment()))) {
-      // The repeat of a reviewer's call gets its results, if all its writes are decided.
-      if (review.action() == Command.Review.Action.WITHDRAW
-          || review.keys().stream().anyMatch(decider::isUndecided)) {
-        review.keys().forEach(key -> decider.setOutcome(key, new WriteOutcome.NotHeld()));
-      }
-    } else {
+    boolean isPermitted =
+        reviewerTeams == null
+            || !Collections.disjoint(
+                reviewerTeams,
+                partition.getHeldListing().listReviewTeams(review.patient(), home.getAssignment()));
+    Result result =
+        isPermitted && partition.largeReleases.isLarge(home, review)
+            ? partition.largeReleases.decideRelease(home, review)
+            : new ReviewDecider(home.getDecidedImage(), home.getKeyHorizonMillis(), review.keys())
+                .decideKeys(review, isPermitted, partition.getHashes());
+    // Nothing can miss from here on, so a repeated attempt adds the copies once.
+    reservation.addFanOut(home.getMirrors(), result.releasedBytes);
+    return new Command.DecidedReview(
+        omitManyKeys(review),
+        partition.createPrecondition(home),
+        home.getAssignment().epoch(),
+        result.steps,
+        result.held,
+        result.outcomes);
+  }
+
+  Result decideKeys(Command.Review review, boolean isPermitted, Hashes hashes) {
+    if (isPermitted) {
       switch (review.action()) {
         case RELEASE, COPY, RELEASE_WITHOUT_CONFLICTS, COPY_WITHOUT_CONFLICTS ->
-            decider.releaseGroups(review, partition.config, reservation.followerLimitBytes);
-        case DISCARD -> decider.discardUncopiedWrites(review.keys());
-        case WITHDRAW -> decider.withdrawWrites(review.keys(), review.actor());
+            releaseGroups(review, hashes);
+        case DISCARD -> discardUncopiedWrites(review.keys());
+        case WITHDRAW -> withdrawWrites(review.keys(), review.actor());
       }
+    } else if (review.action() == Command.Review.Action.WITHDRAW
+        || review.keys().stream().anyMatch(this::isUndecided)) {
+      // The repeat of a reviewer's call gets its results, if all its writes are decided.
+      review.keys().forEach(key -> setOutcome(key, new WriteOutcome.NotHeld()));
     }
-    Command decided =
-        new Command.DecidedReview(
-            omitManyKeys(review),
-            partition.createPrecondition(home),
-            home.getAssignment().epoch(),
-            StoredReleases.compactSteps(decider.image, decider.steps),
-            decider.countRemainingWrites(true),
-            decider.listOutcomes(review.keys(), review.action().isCopy()));
-    // Nothing can miss from here on, so a repeated attempt adds the copies once.
-    reservation.addFanOut(home.getMirrors(), StoredReleases.countBytes(decider.steps));
-    return decided;
+    return new Result(
+        steps,
+        countRemainingWrites(true),
+        listOutcomes(review.keys(), review.action().isCopy()),
+        releasedBytes);
   }
 
   /** The steps have the keys too, and applying the review needs only their number. */
@@ -137,7 +151,8 @@ public final class ReviewDecider {
         writes.add(held.write());
       } else if (keepsDiscarded
           && (step instanceof ReviewStep.Discard
-              || (step instanceof ReviewStep.Release release && release.isCopy()))) {
+              || (step instanceof ReviewStep.Release release && release.isCopy())
+              || (step instanceof ReviewStep.ReleaseStored stored && stored.isCopy()))) {
         writes.add(held.write().markDiscarded());
       }
     }
@@ -184,9 +199,9 @@ public final class ReviewDecider {
                     .toList())));
   }
 
-  private void addReleases(List<ReviewStep.Release> releases, @Nullable String exceededLimit) {
+  private void addReleases(List<? extends ReviewStep> releases, @Nullable String exceededLimit) {
     long version = image.getVersion();
-    for (ReviewStep.Release release : releases) {
+    for (ReviewStep release : releases) {
       setOutcome(
           release.key(),
           new WriteOutcome.Decided(
@@ -232,11 +247,9 @@ public final class ReviewDecider {
     }
   }
 
-  private void releaseGroups(
-      Command.Review review, PartitionConfig config, long followerLimitBytes) {
+  private void releaseGroups(Command.Review review, Hashes hashes) {
     boolean isCopy = review.action().isCopy();
-    HeldGroups groups = new HeldGroups(image);
-    List<HeldMutation> writes = groups.listGroups(review.keys());
+    List<HeldMutation> writes = new HeldGroups(image).listGroups(review.keys());
     Set<String> keys = new HashSet<>(review.keys());
     List<String> missingKeys =
         writes.stream()
@@ -244,23 +257,14 @@ public final class ReviewDecider {
             .filter(key -> !keys.contains(key))
             .limit(MAX_LISTED_CAUSES)
             .toList();
-    String exceededLimit =
-        ReleasePlan.findExceededLimit(
-            ReleasePlan.countWriteInputBytes(image, writes),
-            Math.min(config.maxReviewBytes(), followerLimitBytes),
-            followerLimitBytes < config.maxReviewBytes()
-                ? "a follower, which is smaller or not known yet,"
-                : "this node");
-    ReleasePlan.Trial trial = null;
+    ReleasePlan plan = null;
     if (!missingKeys.isEmpty()) {
       setOutcome(review.keys().getFirst(), new WriteOutcome.Incomplete(missingKeys));
-    } else if (exceededLimit != null) {
-      setOutcome(
-          writes.getFirst().write().key(),
-          new WriteOutcome.Decided(MutationResult.refused(Reason.TOO_LARGE, exceededLimit)));
     } else {
-      trial = ReleasePlan.tryWrites(image, groups, writes, config.hashes());
-      addRefusals(trial.steps(), review);
+      plan =
+          new ReleasePlan(
+              image, new ReleaseInput(image, writes, hashes), review.reviewedVersion(), hashes);
+      addRefusals(plan.getSteps(), review);
     }
     boolean isRefused =
         !outcomes.isEmpty()
@@ -268,26 +272,12 @@ public final class ReviewDecider {
             || !keys.stream().allMatch(key -> isUndecided(key) || hasOutcome(key, isCopy, null));
     List<HeldMutation> namedWrites =
         writes.stream().filter(held -> keys.contains(held.write().key())).toList();
-    if (admitCall(review.callId(), namedWrites, isRefused)
-        && trial != null
-        && !trial
-            .steps()
-            .isEmpty()) { // A SizeCheck would need an object for each field of all the writes.
+    if (admitCall(review.callId(), namedWrites, isRefused) && plan != null && !writes.isEmpty()) {
+      String exceededLimit = plan.findExceededLimit();
       addReleases(
-          trial.steps().stream()
-              .map(
-                  step ->
-                      createRelease(step.held(), step.operations(), step.isCopy(), review.actor()))
-              .toList(),
-          trial.draft().findExceededLimit(image));
+          StoredReleases.createSteps(plan, review.actor(), image.getSizes()), exceededLimit);
+      releasedBytes = exceededLimit == null ? StoredReleases.countBytes(plan) : 0;
     }
-  }
-
-  static ReviewStep.Release createRelease(
-      HeldMutation held, Operations operations, boolean isCopy, String actor) {
-    Author author =
-        isCopy ? new Author(actor, "") : new Author(held.write().author().user(), RELEASE_DEVICE);
-    return new ReviewStep.Release(held.write().key(), author, operations, isCopy);
   }
 
   /**
@@ -336,18 +326,8 @@ public final class ReviewDecider {
         reportedRecords.add(finding.conflict().record());
       }
     }
-    Long reviewedVersion = review.reviewedVersion();
-    if (reviewedVersion == null) {
-      return conflicts;
-    }
-    List<String> records = ReleasePlan.listRecords(step.held());
-    Set<String> purgedRecords =
-        Set.copyOf(image.listPossibleUnseenPurges(records, reviewedVersion));
-    for (String record : records) {
-      if (reportedRecords.add(record)
-          && (image.getRecord(record).getHistory().getRecordVersion(SeenVersions.NO_AUTHOR)
-                  > reviewedVersion
-              || purgedRecords.contains(record))) {
+    for (String record : step.changedRecords()) {
+      if (reportedRecords.add(record)) {
         conflicts.add(new Conflict(record, null));
       }
     }

@@ -2,11 +2,12 @@ package io.epochsync.core.partition;
 
 import io.epochsync.core.command.Command;
 import io.epochsync.core.command.ReviewStep;
+import io.epochsync.core.model.Author;
+import io.epochsync.core.patient.ContentSizes;
 import io.epochsync.core.patient.HeldMutation;
+import io.epochsync.core.patient.HeldWrite;
 import io.epochsync.core.patient.PatientCopy;
-import io.epochsync.core.patient.PatientImage;
 import io.epochsync.protocol.Operation;
-import io.epochsync.protocol.OperationScanner;
 import io.epochsync.protocol.Operations;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -15,10 +16,10 @@ import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
 
-/** Converts the steps of a large release to {@link ReviewStep.ReleaseStored}, and back. */
+/** The steps of a release that take their operations from the held writes. */
 public final class StoredReleases {
-  /** Up to this size the log has the operations, so that a follower loads nothing. */
-  private static final long MAX_LOGGED_BYTES = 4 << 20;
+  /** Stands for the device of a released write, whose own device has not seen it in the chart. */
+  private static final String RELEASE_DEVICE = "~";
 
   private static final int MAX_SHARING_STEPS = 16;
 
@@ -35,15 +36,23 @@ public final class StoredReleases {
         && (decided.steps().size() > MAX_SHARING_STEPS || readsHeldWrites(command));
   }
 
-  /** Returns the form in which a leader logs {@code steps}, whose writes are loaded. */
-  static List<ReviewStep> compactSteps(PatientImage image, List<ReviewStep> steps) {
-    if (countBytes(steps) <= MAX_LOGGED_BYTES) {
-      return steps;
+  /**
+   * Returns the form in which a leader logs {@code plan}. A small release has its operations, so
+   * that a follower loads nothing.
+   */
+  static List<ReviewStep> createSteps(ReleasePlan plan, String actor, ContentSizes sizes) {
+    boolean isSmall = countBytes(plan) <= sizes.getMaxLoggedReleaseBytes();
+    List<ReviewStep> steps = new ArrayList<>();
+    for (ReleasePlan.Step step : plan.getSteps()) {
+      var stored =
+          new ReviewStep.ReleaseStored(
+              step.getKey(), step.isCopy(), step.recreations().toByteArray());
+      steps.add(
+          isSmall
+              ? expandStep(stored, step.held().write(), plan.readOperations(step), actor)
+              : stored);
     }
-    return steps.stream()
-        .map(
-            step -> step instanceof ReviewStep.Release release ? compactStep(image, release) : step)
-        .toList();
+    return steps;
   }
 
   /** Returns the keys of the writes that {@link #expandSteps} reads. */
@@ -55,8 +64,8 @@ public final class StoredReleases {
   }
 
   /**
-   * Reverses {@link #compactSteps} for a review of {@code actor}, and passes each step to {@code
-   * applier}. It retains no write after its step.
+   * Passes each step of a review of {@code actor} to {@code applier}, with its operations. It
+   * retains no write after its step.
    */
   static void expandSteps(
       PatientCopy home, List<ReviewStep> steps, String actor, Consumer<ReviewStep> applier) {
@@ -67,57 +76,51 @@ public final class StoredReleases {
       home.releaseImage();
     }
     for (ReviewStep step : steps) {
-      applier.accept(
-          step instanceof ReviewStep.ReleaseStored stored
-              ? expandStep(stored, writes.remove(), actor)
-              : step);
+      if (step instanceof ReviewStep.ReleaseStored stored) {
+        HeldMutation held = writes.remove();
+        applier.accept(expandStep(stored, held.write(), held.operations(), actor));
+      } else {
+        applier.accept(step);
+      }
     }
   }
 
-  /** Returns the size of the writes that {@code steps} release. */
-  static long countBytes(List<ReviewStep> steps) {
-    return steps.stream().mapToLong(StoredReleases::countStepBytes).sum();
+  /** Returns the size of the writes that {@code plan} releases. */
+  static long countBytes(ReleasePlan plan) {
+    return plan.getSteps().stream()
+        .map(step -> step.held().write())
+        .mapToLong(
+            write ->
+                (long) write.key().length() + write.author().user().length() + write.byteCount())
+        .sum();
   }
 
   /** Returns the size of the write that {@code step} releases in {@code home}. It can miss. */
   static long countWriteBytes(PatientCopy home, ReviewStep step) {
+    if (step instanceof ReviewStep.Release release) {
+      return release.operations().getByteCount();
+    }
     HeldMutation held =
         step instanceof ReviewStep.ReleaseStored
             ? home.getImage().getLedger().findHeldMutation(step.key())
             : null;
-    return held == null ? countStepBytes(step) : held.write().byteCount();
-  }
-
-  private static long countStepBytes(ReviewStep step) {
-    return step instanceof ReviewStep.Release release
-        ? release.key().length()
-            + release.author().user().length()
-            + release.operations().getByteCount()
-        : 0;
-  }
-
-  private static ReviewStep compactStep(PatientImage image, ReviewStep.Release release) {
-    OperationScanner held =
-        image.readHeldMutations(List.of(release.key())).getFirst().operations().scan();
-    OperationScanner applied = release.operations().scan();
-    BitSet recreations = new BitSet();
-    for (int index = 0; held.nextOperation() && applied.nextOperation(); index++) {
-      recreations.set(index, held.getKind() != applied.getKind());
-    }
-    return new ReviewStep.ReleaseStored(release.key(), release.isCopy(), recreations.toByteArray());
+    return held == null ? 0 : held.write().byteCount();
   }
 
   private static ReviewStep expandStep(
-      ReviewStep.ReleaseStored stored, HeldMutation held, String actor) {
+      ReviewStep.ReleaseStored stored, HeldWrite write, Operations held, String actor) {
     BitSet recreations = BitSet.valueOf(stored.recreations());
     List<Operation> operations = new ArrayList<>();
-    for (Operation operation : held.operations().decode()) {
+    for (Operation operation : held.decode()) {
       operations.add(
           recreations.get(operations.size())
               ? new Operation(
                   Operation.Kind.CREATE, operation.record(), operation.set(), operation.unset())
               : operation);
     }
-    return ReviewDecider.createRelease(held, Operations.encode(operations), stored.isCopy(), actor);
+    Author author =
+        stored.isCopy() ? new Author(actor, "") : new Author(write.author().user(), RELEASE_DEVICE);
+    return new ReviewStep.Release(
+        write.key(), author, Operations.encode(operations), stored.isCopy());
   }
 }

@@ -26,6 +26,16 @@ public record ContentSizes(int recordPageBytes) {
     return 32L * recordPageBytes;
   }
 
+  /** Returns the size of the writes and records that the plan of a release loads at once. */
+  public long getMaxPlanBytes() {
+    return 32L * recordPageBytes;
+  }
+
+  /** Returns the size up to which a log entry has the operations of a release. */
+  public int getMaxLoggedReleaseBytes() {
+    return recordPageBytes / 4;
+  }
+
   /** Returns the size up to which the operations of a held write stay in the image row. */
   int getMaxInlineHeldBytes() {
     return recordPageBytes / 1024;

@@ -45,7 +45,7 @@ public record ContentSnapshot(
   /** The image and the journal rows of one instant. */
   private static final class StoredRows {
     final NavigableMap<Long, byte[]> journal = new TreeMap<>();
-    byte[] image = {};
+    ByteReader image = new ByteReader(new byte[0]);
     long imageEntryCount;
 
     void addRow(byte[] key, byte[] value) {
@@ -53,7 +53,8 @@ public record ContentSnapshot(
       if (position == IMAGE_POSITION) {
         ByteReader reader = new ByteReader(value);
         imageEntryCount = reader.readVarint();
-        image = reader.readBytes();
+        int length = reader.readCount();
+        image = new ByteReader(value, reader.skip(length), length);
       } else {
         journal.put(position, value);
       }
@@ -185,7 +186,7 @@ public record ContentSnapshot(
   boolean foldJournalPrefix(Store store, long keyHorizonMillis, long maxBytes, RowBatch batch) {
     StoredRows stored = new StoredRows();
     rows.scanRow(store, IMAGE_POSITION, stored::addRow, batch::delete);
-    if (stored.image.length == 0) {
+    if (!stored.image.hasRemaining()) {
       return false;
     }
     PatientImage image = decodeImage(store, stored, PatientImage.Scope.RECORDS_AND_LEDGER);
@@ -306,7 +307,7 @@ public record ContentSnapshot(
       }
     }
     StoredRows stored = readRows(store, _ -> {});
-    return stored == null ? null : new ByteReader(stored.image);
+    return stored == null ? null : stored.image;
   }
 
   private @Nullable StoredRows readRows(Store store, Consumer<byte[]> keyConsumer) {
@@ -314,9 +315,9 @@ public record ContentSnapshot(
     if (unstoredImage == null) {
       rows.scanImageAndJournal(store, stored::addRow, keyConsumer);
     } else {
-      stored.image = unstoredImage;
+      stored.image = new ByteReader(unstoredImage);
     }
-    return stored.image.length == 0 ? null : stored;
+    return stored.image.hasRemaining() ? stored : null;
   }
 
   private PatientImage buildImage(Store store, StoredRows stored, PatientImage.Scope scope) {
@@ -327,8 +328,8 @@ public record ContentSnapshot(
 
   /** Removes the image row from {@code stored}, so that it is not in memory twice. */
   private PatientImage decodeImage(Store store, StoredRows stored, PatientImage.Scope scope) {
-    byte[] image = stored.image;
-    stored.image = new byte[0];
+    ByteReader image = stored.image;
+    stored.image = new ByteReader(new byte[0]);
     return new PatientImage(
         image, stored.imageEntryCount, scope, hashes, sizes, rows.createPageReader(store));
   }

@@ -63,7 +63,7 @@ public record DetachedPatient(
     if (newIds.isEmpty()) {
       return this;
     }
-    synchronized (JournalFold.LARGE_FOLD_LOCK) {
+    synchronized (JournalFold.FOLD_LOCK) {
       Draft draft = openDraft(PatientImage.Scope.RECORDS_AND_LEDGER, hashes);
       long entryCount = draft.getEntryCount();
       long foldId = entryCount;

@@ -10,14 +10,11 @@ public final class HandoffContent {
 
   private static final int OVERHEAD_BYTES = 4 << 10;
 
-  private static final int MAX_CONCURRENT_FOLD_BYTES = 16 << 20;
-
   private final ContentSnapshot snapshot;
   private final PatientContent.Header header;
   private final PatientImage.Scope scope;
   private final long keyHorizonMillis;
   private final boolean mustFold;
-  private final boolean isLarge;
 
   /**
    * Captures on the state thread what a team with {@code role} receives from {@code home}. A small
@@ -36,7 +33,6 @@ public final class HandoffContent {
     header = home.content.createHeader();
     scope = isForMirror ? PatientImage.Scope.RECORDS : PatientImage.Scope.RECORDS_AND_LEDGER;
     keyHorizonMillis = home.getKeyHorizonMillis();
-    isLarge = estimateBytes(home) > MAX_CONCURRENT_FOLD_BYTES;
     // The stored rows can contain held writes and the values of purged records.
     mustFold =
         prefersFold
@@ -55,15 +51,6 @@ public final class HandoffContent {
 
   /** Returns no chunk if a checkpoint has deleted the content. */
   public List<ContentChunk> readChunks(Store store, int maxChunkBytes) {
-    if (!mustFold || !isLarge) {
-      return createChunks(store, maxChunkBytes);
-    }
-    synchronized (JournalFold.LARGE_FOLD_LOCK) {
-      return createChunks(store, maxChunkBytes);
-    }
-  }
-
-  private List<ContentChunk> createChunks(Store store, int maxChunkBytes) {
     ContentChunk.Splitter splitter = new ContentChunk.Splitter(maxChunkBytes, snapshot.hashes());
     PatientContent.Header exported =
         mustFold

@@ -145,17 +145,23 @@ public final class HomeLedger {
   }
 
   /** An image of feature level 2 has {@code isLegacy}. An index needs only the keys. */
-  void read(ByteReader reader, boolean isLegacy, boolean needsOnlyKeys) {
+  void read(ByteReader reader, boolean isLegacy, PatientImage.Scope scope) {
     lastInitialVersion = reader.readVarint();
     keys.read(new CompactReader(reader));
-    if (needsOnlyKeys) {
+    if (!scope.hasValues()) {
       return;
     }
     if (isLegacy) {
       reader.readList(HeldMutation::readLegacy).forEach(this::addHeldMutation);
     } else {
       for (int count = reader.readCount(); count > 0; count--) {
-        addHeldMutation(HeldMutation.CODEC.read(reader));
+        HeldMutation held = HeldMutation.CODEC.read(reader);
+        Basis basis = held.basis();
+        addHeldMutation(
+            basis != null && scope == PatientImage.Scope.RECORDS_AND_WRITES
+                ? held.withBasis(
+                    new Basis(List.of(), false, false, Basis.Policies.NONE, basis.guards()))
+                : held);
       }
       commits.read(reader);
       for (int count = reader.readCount(); count > 0; count--) {

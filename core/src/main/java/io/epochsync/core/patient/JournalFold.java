@@ -23,13 +23,10 @@ public final class JournalFold {
   private static final RecordCodec<Row> ROW_CODEC = RecordCodec.of(Row.class);
 
   /**
-   * The partitions of a process share its heap, so their pending folds and the folds of large
-   * exports run one at a time.
+   * Makes the folds of a process that have no reservation run one at a time: those of a partition's
+   * load, and those of a backup or a restore.
    */
-  static final Object LARGE_FOLD_LOCK = new Object();
-
-  /** Also held during the write, which blocks on a full disk, so no export may wait for it. */
-  private static final Object FOLD_BATCH_LOCK = new Object();
+  static final Object FOLD_LOCK = new Object();
 
   private static final long STEP_BYTES = 8 << 20;
 
@@ -57,7 +54,10 @@ public final class JournalFold {
       long id = snapshot.contentId();
       checkpoint.addStep((_, batch) -> snapshot.writeUnstoredRows(batch::put));
       checkpoint.putRow(Table.PENDING_FOLD.createKey(id), ROW_CODEC, new Row(id, keyHorizonMillis));
-      checkpoint.addLateStep(store -> fold.writePendingFold(store, snapshot.withStoredRows()));
+      // The old rows and the new ones are in memory at once.
+      checkpoint.addLateStep(
+          new Checkpoint.LateStep(
+              2 * byteCount, store -> fold.runPendingFold(store, snapshot.withStoredRows())));
     }
     return fold;
   }
@@ -68,8 +68,11 @@ public final class JournalFold {
     Table.PENDING_FOLD.loadRows(store, ROW_CODEC, markers::add);
     for (Row marker : markers) {
       ContentRows rows = ContentRows.ofStored(marker.contentId);
-      new JournalFold(marker.keyHorizonMillis)
-          .writePendingFold(store, ContentSnapshot.ofExclusiveRows(rows, null, hashes, sizes));
+      synchronized (FOLD_LOCK) {
+        store.write(
+            new JournalFold(marker.keyHorizonMillis)
+                .runPendingFold(store, ContentSnapshot.ofExclusiveRows(rows, null, hashes, sizes)));
+      }
     }
   }
 
@@ -79,13 +82,10 @@ public final class JournalFold {
    */
   public static void foldInSteps(Store store, PatientCopy copy) {
     ContentSnapshot snapshot = copy.createSnapshot().withStoredRows();
-    synchronized (FOLD_BATCH_LOCK) {
+    synchronized (FOLD_LOCK) {
       for (boolean hasMore = true; hasMore; ) {
         RowBatch batch = new RowBatch();
-        synchronized (LARGE_FOLD_LOCK) {
-          hasMore =
-              snapshot.foldJournalPrefix(store, copy.getKeyHorizonMillis(), STEP_BYTES, batch);
-        }
+        hasMore = snapshot.foldJournalPrefix(store, copy.getKeyHorizonMillis(), STEP_BYTES, batch);
         store.write(batch);
       }
     }
@@ -96,14 +96,10 @@ public final class JournalFold {
     return Objects.requireNonNull(result);
   }
 
-  private void writePendingFold(Store store, ContentSnapshot snapshot) {
-    synchronized (FOLD_BATCH_LOCK) {
-      RowBatch batch = new RowBatch();
-      synchronized (LARGE_FOLD_LOCK) {
-        result = snapshot.foldJournal(store, keyHorizonMillis, batch);
-      }
-      batch.delete(Table.PENDING_FOLD.createKey(snapshot.contentId()));
-      store.write(batch);
-    }
+  private RowBatch runPendingFold(Store store, ContentSnapshot snapshot) {
+    RowBatch batch = new RowBatch();
+    result = snapshot.foldJournal(store, keyHorizonMillis, batch);
+    batch.delete(Table.PENDING_FOLD.createKey(snapshot.contentId()));
+    return batch;
   }
 }

@@ -96,12 +96,16 @@ public final class PatientContent {
     return recordBytesBound;
   }
 
-  /** Returns about the memory that a load of the image and the journal needs. */
-  long estimateLoadBytes(int heldCount) {
+  /**
+   * Returns about the memory that a load of the image and the journal needs. All bytes of the held
+   * writes can be in the image row, and then also in the decoded ledger.
+   */
+  long estimateLoadBytes(HeldTotals held) {
     return Math.min(recordBytesBound, Limits.MAX_REQUEST_BYTES)
         + storedJournalBytes
         + bufferedBytes
-        + DECODED_HELD_WRITE_BYTES * heldCount;
+        + DECODED_HELD_WRITE_BYTES * held.count()
+        + 2 * held.byteCount();
   }
 
   /** Returns whether {@link #linkEntry} has charged unstored entries for their decoded form. */

@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -564,7 +565,29 @@ public final class PatientCopy extends PagedValue<PatientCopy.Row> {
 
   /** Returns about the memory that a load of the image needs, without its pages. */
   public long estimateLoadBytes() {
-    return content.estimateLoadBytes(getHeldTotals().count());
+    return content.estimateLoadBytes(getHeldTotals());
+  }
+
+  /**
+   * Returns a load that runs {@code reader} on a worker, with a private copy of {@link #getImage}
+   * or a later image. {@code consumer} gets the result on the state thread.
+   *
+   * @param readerBytes the memory that {@code reader} needs besides the image
+   */
+  public <T> Prefetch.Load createImageRead(
+      Object key, long readerBytes, Function<PatientImage, T> reader, Consumer<T> consumer) {
+    return createLoad(
+        key,
+        estimateLoadBytes() + readerBytes,
+        (snapshot, store) -> {
+          T result = snapshot.readImage(store, PatientImage.Scope.RECORDS_AND_LEDGER, reader);
+          return result == null
+              ? null
+              : () -> {
+                consumer.accept(result);
+                return null;
+              };
+        });
   }
 
   /** Returns a load that runs {@code reader} on a worker. It returns null if the rows are gone. */

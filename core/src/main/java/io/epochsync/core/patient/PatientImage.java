@@ -40,6 +40,7 @@ public final class PatientImage {
 
   private final Scope scope;
   private final Hashes hashes;
+  private final ContentSizes sizes;
   private final ContentPage.RowReader rows;
   private RecordSet records;
   private HomeLedger ledger = new HomeLedger();
@@ -60,6 +61,9 @@ public final class PatientImage {
     RECORDS,
     RECORDS_AND_LEDGER,
 
+    /** The records and the held writes, of whose bases only the guards are valid. */
+    RECORDS_AND_WRITES,
+
     /** What answers a repeated key. The records of such an image must not be read. */
     LEDGER,
 
@@ -76,11 +80,11 @@ public final class PatientImage {
   }
 
   /**
-   * Decodes {@code bytes}, which includes {@code entryCount} entries and whose pages are in {@code
-   * rows}.
+   * Decodes the rest of {@code reader}, which includes {@code entryCount} entries and whose pages
+   * are in {@code rows}.
    */
   PatientImage(
-      byte[] bytes,
+      ByteReader reader,
       long entryCount,
       Scope scope,
       Hashes hashes,
@@ -90,31 +94,32 @@ public final class PatientImage {
     foldedEntryCount = entryCount;
     this.scope = scope;
     this.hashes = hashes;
+    this.sizes = sizes;
     this.rows = rows;
     pageLoader = pages -> pages.forEach(page -> page.createLoad().apply(rows).run());
     records = new RecordSet(scope, hashes, sizes, rows);
-    int skippedBytes = 0;
-    if (LegacyImage.hasFormat(bytes)) {
-      LegacyImage legacy = LegacyImage.decode(bytes);
+    int byteCount = reader.getRemaining();
+    int formatVersion = reader.getArray()[reader.getPosition()];
+    if (formatVersion < PREVIOUS_FORMAT_VERSION) {
+      LegacyImage legacy = LegacyImage.decode(reader.readRaw(byteCount));
       version = legacy.version();
       legacy.copyTo(records, ledger, scope, hashes);
     } else {
-      ByteReader reader = new ByteReader(bytes);
       version = readVersion(reader);
       records.read(reader);
-      skippedBytes = scope == Scope.LEDGER ? reader.getPosition() : 0;
+      byteCount = scope == Scope.LEDGER ? reader.getRemaining() : byteCount;
       if (scope.hasLedger()) {
-        ledger.read(reader, bytes[0] == PREVIOUS_FORMAT_VERSION, !scope.hasValues());
-        if (bytes[0] == HELD_PAGES_FORMAT_VERSION && scope.hasValues()) {
+        ledger.read(reader, formatVersion == PREVIOUS_FORMAT_VERSION, scope);
+        if (formatVersion == HELD_PAGES_FORMAT_VERSION && scope.hasValues()) {
           ledger.pages.read(reader);
         }
       }
     }
-    if (bytes[0] < FORMAT_VERSION) {
+    if (formatVersion < FORMAT_VERSION) {
       ledger.getCommits().restartAfter(version);
     }
     decodedBytes =
-        2L * (bytes.length - skippedBytes)
+        2L * byteCount
             + PatientContent.DECODED_HELD_WRITE_BYTES * ledger.getHeldMutations().size()
             + (records.findPage("").isLoaded() ? 2 * records.getBytesBound() : 0);
   }
@@ -148,6 +153,15 @@ public final class PatientImage {
 
   public long getVersion() {
     return version;
+  }
+
+  /** Returns the number of the last journal entry that the image includes. */
+  public long getEntryCount() {
+    return entryCount;
+  }
+
+  public ContentSizes getSizes() {
+    return sizes;
   }
 
   /** Returns about the memory of the decoded content, without the pages that were loaded later. */
@@ -324,14 +338,22 @@ public final class PatientImage {
         ledger.getHeldMutations().stream().map(held -> held.write().key()).toList());
   }
 
-  /** Returns about the size of the pages that have {@code recordIds}, without loading them. */
-  public long countPageBytes(Stream<String> recordIds) {
-    return recordIds.map(records::findPage).distinct().mapToLong(RecordPage::getBytesBound).sum();
+  /**
+   * Returns about the size of the pages that have {@code recordIds}, by their first record ID. It
+   * loads none.
+   */
+  public Map<String, Long> measurePages(Stream<String> recordIds) {
+    return records.measurePages(recordIds);
   }
 
   /** Releases the unchanged pages of records and of held writes. The image must not be cached. */
   public void unloadPages() {
-    records.getPages().forEach(RecordPage::unload);
+    records.getPages().forEach(RecordPage::unloadWithExcerpts);
+    unloadHeldPages();
+  }
+
+  /** As {@link #unloadPages}, only for held writes. */
+  public void unloadHeldPages() {
     ledger.pages.unloadPages();
   }
 

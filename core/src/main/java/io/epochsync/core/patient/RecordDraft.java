@@ -5,7 +5,7 @@ import io.epochsync.protocol.ByteReader;
 import io.epochsync.protocol.Guard;
 import io.epochsync.protocol.Operation;
 import io.epochsync.protocol.Operations;
-import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BinaryOperator;
@@ -17,7 +17,23 @@ public final class RecordDraft {
   private final long unstampedVersionBound;
   private final Hashes hashes;
   private final long initialBytes;
-  private long version;
+
+  /** The largest of some records after writes, and the bytes that those add to the patient. */
+  public record Growth(int largestRecordBytes, long addedBytes) {
+    public static final Growth NONE = new Growth(0, 0);
+
+    /** Returns the growth of these records and those of {@code other}. */
+    public Growth addGrowth(Growth other) {
+      return new Growth(
+          Math.max(largestRecordBytes, other.largestRecordBytes), addedBytes + other.addedBytes);
+    }
+
+    /** Returns which size limit {@code image} would exceed, or null. It can miss. */
+    public @Nullable String findExceededLimit(PatientImage image) {
+      return image.runSizeCheck(
+          patientBytes -> SizeCheck.describeExcess(largestRecordBytes, patientBytes + addedBytes));
+    }
+  }
 
   /** Copies {@code recordIds} from {@code image}. It can miss. */
   public RecordDraft(PatientImage image, Set<String> recordIds, Hashes hashes) {
@@ -26,12 +42,7 @@ public final class RecordDraft {
     byte[] encoded = RecordRange.encode(recordIds.stream().map(image::getRecord).toList());
     range = RecordRange.decode(new ByteReader(encoded), PatientImage.Scope.RECORDS_AND_LEDGER);
     unstampedVersionBound = image.getUnstampedVersionBound();
-    version = image.getVersion();
     initialBytes = range.byteCount;
-  }
-
-  public long getVersion() {
-    return version;
   }
 
   /**
@@ -60,21 +71,23 @@ public final class RecordDraft {
   }
 
   /**
-   * Applies {@code operations} as the next version. Returns them as applied: an update of a record
-   * that does not exist creates it.
+   * Applies {@code operations} as {@code version}. An update of a record that does not exist
+   * creates it, and the result has a bit for each such operation.
    */
-  public Operations applyOperations(Operations operations, long authorHash, long timeMillis) {
-    version++;
-    List<Operation> applied = new ArrayList<>();
+  public BitSet applyOperations(
+      Operations operations, long version, long authorHash, long timeMillis) {
+    BitSet recreations = new BitSet();
+    int index = 0;
     for (Operation operation : operations.decode()) {
       boolean recreates =
           operation.kind() == Operation.Kind.UPDATE
               && range.getOrCreateRecord(operation.record()).status != RecordStatus.LIVE;
-      applied.add(
+      recreations.set(index++, recreates);
+      Operation applied =
           recreates
               ? new Operation(
                   Operation.Kind.CREATE, operation.record(), operation.set(), operation.unset())
-              : operation);
+              : operation;
       range.applyEntry(
           new JournalEntry(
               JournalEntry.Kind.RELEASED,
@@ -82,7 +95,7 @@ public final class RecordDraft {
               version,
               authorHash,
               JournalEntry.NO_CONFLICTS,
-              Operations.of(applied.getLast()),
+              Operations.of(applied),
               null,
               timeMillis,
               0,
@@ -90,23 +103,19 @@ public final class RecordDraft {
               null),
           hashes);
     }
-    return Operations.encode(applied);
+    return recreations;
   }
 
-  /**
-   * Returns which size limit {@code image} would exceed with the writes so far, or null. It can
-   * miss.
-   */
-  public @Nullable String findExceededLimit(PatientImage image) {
-    int recordBytes =
-        range.records.values().stream().mapToInt(RecordState::getByteCount).max().orElse(0);
-    return image.runSizeCheck(
-        patientBytes ->
-            SizeCheck.describeExcess(recordBytes, patientBytes + range.byteCount - initialBytes));
+  /** Returns what the writes so far have done to the sizes of the records. */
+  public Growth measureGrowth() {
+    return new Growth(
+        range.records.values().stream().mapToInt(RecordState::getByteCount).max().orElse(0),
+        range.byteCount - initialBytes);
   }
 
-  /** Returns a {@code CREATE} operation for each live record. */
-  public Operations encodeRecords() {
-    return RecordRange.encodeCreations(range.records.values());
+  /** Returns the {@code CREATE} operation of {@code record}, or null unless it is live. */
+  public @Nullable Operations encodeRecord(String record) {
+    RecordState state = range.getOrCreateRecord(record);
+    return state.content == null ? null : RecordRange.encodeCreations(List.of(state));
   }
 }

@@ -238,6 +238,13 @@ final class RecordPage implements ContentPage {
     return !hasChanged;
   }
 
+  /** As {@link #unload}, and also drops the excerpts. The image must not be cached. */
+  void unloadWithExcerpts() {
+    unload();
+    valueExcerpts.clear();
+    statusExcerpts.clear();
+  }
+
   @Override
   public long estimateBytes() {
     return 2 * getHeader().byteCount + 200L * getHeader().itemCount;

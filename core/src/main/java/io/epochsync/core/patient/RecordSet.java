@@ -9,12 +9,14 @@ import io.epochsync.protocol.Operations;
 import io.epochsync.protocol.RecordContent;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -146,6 +148,16 @@ public final class RecordSet {
 
   Collection<RecordPage> getPages() {
     return pages.values();
+  }
+
+  /** Returns the size of the pages that have {@code recordIds}, by their first record ID. */
+  Map<String, Long> measurePages(Stream<String> recordIds) {
+    Map<String, Long> byteCounts = new HashMap<>();
+    recordIds.forEach(
+        record ->
+            byteCounts.computeIfAbsent(
+                pages.floorKey(record), first -> findPage(first).getBytesBound()));
+    return byteCounts;
   }
 
   RecordPage findPage(String record) {

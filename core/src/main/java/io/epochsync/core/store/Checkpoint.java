@@ -6,7 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
  * The changes of one partition since its previous checkpoint. It is captured on the state thread,
@@ -20,11 +20,14 @@ public final class Checkpoint {
   private static final int MAX_REWRITTEN_BYTES = 8 << 20;
 
   private final List<BiConsumer<Store, RowBatch>> earlySteps = new ArrayList<>();
-  private final List<Consumer<Store>> lateSteps = new ArrayList<>();
+  private final List<LateStep> lateSteps = new ArrayList<>();
   private final List<BiConsumer<Store, RowBatch>> steps = new ArrayList<>();
   private final List<Runnable> completions = new ArrayList<>();
   private final Queue<Runnable> stateSteps = new ArrayDeque<>();
   private long rewrittenBytes;
+
+  /** A step that needs about {@code byteCount} of memory to create its own batch. */
+  public record LateStep(long byteCount, Function<Store, RowBatch> work) {}
 
   /** Adds a step, which may read the store and must use no mutable state of the partition. */
   public void addStep(BiConsumer<Store, RowBatch> step) {
@@ -40,8 +43,18 @@ public final class Checkpoint {
   }
 
   /** Adds a step that writes its own batch after the atomic one, so a crash can omit it. */
-  public void addLateStep(Consumer<Store> step) {
+  public void addLateStep(LateStep step) {
     lateSteps.add(step);
+  }
+
+  /**
+   * Removes the late steps that need more than {@code maxBytes}. The caller must write their
+   * batches between {@link #write} and {@link #finish}.
+   */
+  public List<LateStep> takeLargeSteps(long maxBytes) {
+    List<LateStep> large = lateSteps.stream().filter(step -> step.byteCount > maxBytes).toList();
+    lateSteps.removeIf(step -> step.byteCount > maxBytes);
+    return large;
   }
 
   /** Returns whether the atomic batch can take a step that rewrites {@code byteCount} bytes. */
@@ -81,7 +94,7 @@ public final class Checkpoint {
   /** Writes the rows of the early steps, the atomic batch, and the rows of the late steps. */
   public void write(Store store) {
     writeThroughAtomicBatch(store);
-    lateSteps.forEach(step -> step.accept(store));
+    lateSteps.forEach(step -> store.write(step.work.apply(store)));
   }
 
   /** Releases the memory that held the written changes. */

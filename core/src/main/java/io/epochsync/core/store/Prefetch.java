@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,7 @@ public final class Prefetch {
   private final Map<Object, Load> loads = new LinkedHashMap<>();
   private final Set<Cache.Item> pinnedItems = new HashSet<>();
   private long requestedBytes;
+  private BooleanSupplier cancellation = () -> false;
 
   /**
    * A read of the store.
@@ -34,6 +36,15 @@ public final class Prefetch {
   public interface Installation {
     /** Returns the loaded item, or null if what was read is outdated. */
     Cache.@Nullable Item install();
+  }
+
+  /** Sets the condition under which a load that only this operation awaits fails without a read. */
+  public void setCancellation(BooleanSupplier condition) {
+    cancellation = condition;
+  }
+
+  public boolean isCanceled() {
+    return cancellation.getAsBoolean();
   }
 
   public boolean hasLoads() {

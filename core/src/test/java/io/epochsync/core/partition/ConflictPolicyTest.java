@@ -90,8 +90,9 @@ class ConflictPolicyTest extends PatientFixture {
     assertThat(writeWithPolicies("a", 1, WHOLE_CHART, List.of(), Operation.create("dose")).reason())
         .isEqualTo(Reason.CONFLICT);
     assertThat(listConflicts("a")).containsExactly(new Conflict("chart", "drug"));
-    assertThat(findReview("a").plan().records()).containsExactly("chart", "dose");
-    assertThat(findReview("a").plan().steps().getFirst().isCopy()).isFalse();
+    assertThat(findReview("a").plan().streamRecords().map(ReleasePlan.RecordChange::record))
+        .containsExactly("chart", "dose");
+    assertThat(findReview("a").plan().getSteps().getFirst().isCopy()).isFalse();
     assertThat(writeWithPolicies("b", 2, WHOLE_CHART, List.of(), Operation.create("dose")))
         .isEqualTo(createApplied(3));
   }
@@ -117,7 +118,7 @@ class ConflictPolicyTest extends PatientFixture {
   }
 
   private List<Conflict> listConflicts(String key) {
-    return findReview(key).plan().steps().getFirst().conflicts().stream()
+    return findReview(key).plan().getSteps().getFirst().conflicts().stream()
         .map(ConflictFinder.Finding::conflict)
         .toList();
   }

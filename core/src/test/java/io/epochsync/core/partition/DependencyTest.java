@@ -185,7 +185,7 @@ final class DependencyTest extends PatientFixture {
                     NURSE, createDependent("a", 3, NONE, updateChart("dose", 1)).withRestoreId(7))
                 .reason())
         .isEqualTo(Reason.BASE_LOST);
-    assertThat(findReview("a").plan().steps())
+    assertThat(findReview("a").plan().getSteps())
         .singleElement()
         .matches(step -> step.isCopy() && step.conflicts().size() == 1);
   }

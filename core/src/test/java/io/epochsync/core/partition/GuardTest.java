@@ -73,7 +73,7 @@ class GuardTest extends PatientFixture {
         .flatMap(result -> ((CommandResult.Written) result).outcomes())
         .containsExactly(
             new WriteOutcome.Decided(createApplied(2)), new WriteOutcome.Decided(VIOLATION));
-    assertThat(findReview("edit").plan().steps().getFirst().conflicts())
+    assertThat(findReview("edit").plan().getSteps().getFirst().conflicts())
         .containsExactly(new ConflictFinder.Finding(UNSIGNED.toConflict(), 2));
   }
 
@@ -275,7 +275,7 @@ class GuardTest extends PatientFixture {
   }
 
   private List<Conflict> listConflicts(String key) {
-    return findReview(key).plan().steps().getFirst().conflicts().stream()
+    return findReview(key).plan().getSteps().getFirst().conflicts().stream()
         .map(ConflictFinder.Finding::conflict)
         .toList();
   }

@@ -9,9 +9,15 @@ import io.epochsync.core.command.Authority;
 import io.epochsync.core.command.Command;
 import io.epochsync.core.command.Command.Review.Action;
 import io.epochsync.core.command.CommandResult;
+import io.epochsync.core.command.ReviewStep;
 import io.epochsync.core.command.WriteOutcome;
+import io.epochsync.core.model.FeatureLevel;
+import io.epochsync.core.model.Hashes;
 import io.epochsync.core.patient.ConflictFinder;
+import io.epochsync.core.patient.HeldMutation;
 import io.epochsync.core.patient.PatientImage;
+import io.epochsync.core.store.Prefetch;
+import io.epochsync.core.testing.CountingQuota;
 import io.epochsync.core.testing.TestCluster;
 import io.epochsync.core.testing.TestReplica;
 import io.epochsync.protocol.Dependency;
@@ -109,14 +115,37 @@ final class LargeReviewTest {
   }
 
   @Test
-  void releaseAboveTheMemoryOfAReviewIsRefusedWithItsCause() {
+  void releaseAboveTheMemoryOfAPlanIsDecidedAgainAfterAConcurrentWrite() {
     List<String> keys = holdPhotoGroup("a", 9);
+    prepareRelease(keys, 1);
+    cluster.writeRecords(NORTH, "p1", Operation.create("a8", Field.of("jpeg", "0")));
 
-    var outcome = (WriteOutcome.Decided) decideWrites(Action.RELEASE, keys).getFirst();
+    Command.DecidedReview decided = prepareRelease(keys, 1);
 
-    assertThat(outcome.result().reason()).isEqualTo(Reason.TOO_LARGE);
-    assertThat(outcome.result().detail()).contains("heap");
-    assertThat(getImage().getVersion()).isZero();
+    assertThat(decided.outcomes().getLast())
+        .isEqualTo(
+            new WriteOutcome.Conflicting(1, List.of(new MutationResult.Conflict("a8", "jpeg"))));
+    assertThat(decided.steps()).allMatch(step -> step instanceof ReviewStep.Refuse);
+  }
+
+  @Test
+  void repeatOfALargeReleaseUnderAnotherCallIdNeedsNoLoad() {
+    List<String> keys = holdPhotoGroup("a", 9);
+    cluster.writeRecords(NORTH, "p1", Operation.create("a8", Field.of("jpeg", "0")));
+    prepareRelease(keys, 1);
+
+    Command repeat =
+        leader
+            .getPartition()
+            .prepareCommand(
+                createRelease(keys, 2),
+                FeatureLevel.LATEST,
+                cluster.getTimeMillis(),
+                new Reservation(new CountingQuota()),
+                new Prefetch());
+
+    assertThat(((Command.DecidedReview) repeat).steps())
+        .isEqualTo(keys.stream().map(key -> new ReviewStep.Refuse(key, 2)).toList());
   }
 
   @Test
@@ -148,19 +177,23 @@ final class LargeReviewTest {
   }
 
   @Test
-  void manySmallRecordsCountByTheirDecodedSize() {
+  void releaseOfManySmallRecordsIsPlannedInRanges() {
     List<String> keys = List.of("a", "b", "c", "d");
     for (String key : keys) {
       Operation[] updates =
           IntStream.range(0, 15_000)
-              .mapToObj(index -> Operation.update(key + index))
+              .mapToObj(index -> Operation.update(index + key))
               .toArray(Operation[]::new);
       pushMutations(List.of(Mutation.of(key, "p1", Operations.of(updates))));
     }
 
-    var outcome = (WriteOutcome.Decided) decideWrites(Action.RELEASE, keys).getFirst();
+    List<HeldMutation> writes = new HeldGroups(getImage()).listGroups(keys);
+    Hashes hashes = leader.getPartition().getHashes();
+    assertThat(new ReleaseInput(getImage(), writes, hashes).getRangeCount()).isEqualTo(2);
 
-    assertThat(outcome.result().reason()).isEqualTo(Reason.TOO_LARGE);
+    assertThat(decideWrites(Action.RELEASE, keys).getLast())
+        .isEqualTo(new WriteOutcome.Decided(MutationResult.applied(4, false, List.of())));
+    assertThat(getImage().getRecords().encodeAll().listRecords().size()).isEqualTo(60_000);
   }
 
   @Test
@@ -176,7 +209,7 @@ final class LargeReviewTest {
         keys,
         2_500_000,
         leader.getPartition().getHashes(),
-        step -> plannedKeys.add(step.getKey()));
+        (step, _) -> plannedKeys.add(step.getKey()));
 
     assertThat(plannedKeys).containsExactly("a0", "a1", "c0", "c1");
   }
@@ -238,7 +271,7 @@ final class LargeReviewTest {
     }
 
     List<ReleasePlan.Step> steps =
-        ReleasePlan.create(getImage(), keys, leader.getPartition().getHashes()).steps();
+        ReleasePlan.create(getImage(), keys, leader.getPartition().getHashes()).getSteps();
 
     assertThat(steps.subList(0, 10)).allMatch(step -> step.conflicts().size() == 5000);
     assertThat(steps.getLast().conflicts().size()).isOne();
@@ -256,7 +289,7 @@ final class LargeReviewTest {
     ReleasePlan plan =
         ReleasePlan.create(getImage(), List.of("k"), leader.getPartition().getHashes());
 
-    assertThat(plan.steps().getFirst().conflicts())
+    assertThat(plan.getSteps().getFirst().conflicts())
         .containsExactlyElementsOf(
             IntStream.range(0, 12)
                 .mapToObj(
@@ -316,6 +349,15 @@ final class LargeReviewTest {
       after = List.of(PatientFixture.dependOn(key));
     }
     return keys;
+  }
+
+  private static Command createRelease(List<String> keys, long callId) {
+    return new Command.Review("north", "p1", Action.RELEASE, keys, null, "admin", null, callId);
+  }
+
+  private Command.DecidedReview prepareRelease(List<String> keys, long callId) {
+    return (Command.DecidedReview)
+        leader.prepareCommand(createRelease(keys, callId), cluster.getTimeMillis());
   }
 
   private PatientImage getImage() {

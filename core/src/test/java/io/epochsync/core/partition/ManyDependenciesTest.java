@@ -53,7 +53,12 @@ final class ManyDependenciesTest {
     assertThat(home.getImage().getLedger().findHeldMutation("held").basis().sources())
         .extracting(Basis.Source::key)
         .isEqualTo(keys);
-    assertThat(ReleasePlan.countInputBytes(home.getImage(), List.of("held")))
+    assertThat(
+            new ReleaseInput(
+                    home.getImage(),
+                    new HeldGroups(home.getImage()).listGroups(List.of("held")),
+                    cluster.getLeader(NORTH).getPartition().getHashes())
+                .getByteCount())
         .isGreaterThan(64L * KEY_COUNT);
   }
 

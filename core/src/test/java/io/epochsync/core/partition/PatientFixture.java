@@ -9,11 +9,13 @@ import io.epochsync.core.command.Command;
 import io.epochsync.core.command.CommandResult;
 import io.epochsync.core.command.WriteOutcome;
 import io.epochsync.core.model.Author;
+import io.epochsync.core.model.Hashes;
 import io.epochsync.core.model.TeamRef;
 import io.epochsync.core.patient.HeldMutation;
 import io.epochsync.core.patient.PatientImage;
 import io.epochsync.core.testing.TestCluster;
 import io.epochsync.core.testing.TestReader;
+import io.epochsync.core.testing.TestReplica;
 import io.epochsync.protocol.Dependency;
 import io.epochsync.protocol.Field;
 import io.epochsync.protocol.Mutation;
@@ -22,6 +24,7 @@ import io.epochsync.protocol.Operation;
 import io.epochsync.protocol.Operations;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -113,9 +116,42 @@ abstract class PatientFixture {
     applyInterruption();
     PatientImage image = cluster.getTeam(home).findCopy("p1").getImage();
     HeldMutation held = image.getLedger().findHeldMutation(key);
-    return held == null
-        ? null
-        : HeldReview.create(image, held, cluster.getLeader(home).getPartition().config.hashes());
+    if (held == null) {
+      return null;
+    }
+    HeldReview review =
+        HeldReview.create(image, held, cluster.getLeader(home).getPartition().getHashes());
+    assertSamePlanInRanges(key, review.plan());
+    return review;
+  }
+
+  /** Plans the group of {@code key} again, with each record in a range of its own. */
+  private void assertSamePlanInRanges(String key, ReleasePlan expected) {
+    TestReplica leader = cluster.getLeader(home);
+    Hashes hashes = leader.getPartition().getHashes();
+    PatientImage image =
+        cluster
+            .getTeam(home)
+            .findCopy("p1")
+            .createSnapshot()
+            .loadImage(leader.getStore(), PatientImage.Scope.RECORDS_AND_LEDGER);
+    List<HeldMutation> writes = new HeldGroups(image).listGroups(List.of(key));
+    var plan = new ReleasePlan(image, new ReleaseInput(image, writes, hashes, 1), null, hashes);
+
+    assertThat(plan.streamRecords()).containsExactlyElementsOf(expected.streamRecords().toList());
+    assertThat(describeSteps(plan)).isEqualTo(describeSteps(expected));
+  }
+
+  private static List<List<Object>> describeSteps(ReleasePlan plan) {
+    return plan.getSteps().stream()
+        .map(
+            step ->
+                List.of(
+                    plan.readOperations(step),
+                    step.recreations(),
+                    Set.copyOf(step.conflicts()),
+                    Set.copyOf(step.overwrites())))
+        .toList();
   }
 
   MutationResult writeMutation(Author author, Mutation mutation) {

@@ -130,15 +130,16 @@ final class ReleaseTest extends PatientFixture {
     cluster.advanceTime(1000);
 
     HeldReview review = findReview("b");
-    assertThat(review.plan().steps())
+    assertThat(review.plan().getSteps())
         .extracting(
             ReleasePlan.Step::getKey, ReleasePlan.Step::dependsOn, ReleasePlan.Step::conflicts)
         .containsExactly(
             tuple("a", List.of(), List.of(new ConflictFinder.Finding(DOSE.getFirst(), 2))),
             tuple("b", List.of("a"), List.of()));
     assertThat(review.commits()).containsEntry(2L, new CommitLog.Commit("doctor", commitMillis));
-    assertThat(review.plan().current()).isEqualTo(describeChart(1));
-    assertThat(review.plan().result()).isEqualTo(describeChart(500));
+    assertThat(review.plan().streamRecords())
+        .containsExactly(
+            new ReleasePlan.RecordChange("chart", describeChart(1), describeChart(500), false));
   }
 
   @Test
@@ -157,7 +158,7 @@ final class ReleaseTest extends PatientFixture {
     holdGroup();
     resolveHeldWrite("a", false);
 
-    assertThat(findReview("b").plan().steps().getFirst().missingDependencies())
+    assertThat(findReview("b").plan().getSteps().getFirst().missingDependencies())
         .containsExactly("a");
     assertOnlyCopySucceeds("b", 2L, 3);
     assertThat(writeAfter("b", 1, List.of(), updateChart("dose", 500)).reason())
@@ -245,7 +246,8 @@ final class ReleaseTest extends PatientFixture {
     cluster.purgePatient("p1", "chart");
     var refusal = new WriteOutcome.Conflicting(2, List.of(new Conflict("chart", null)));
 
-    assertThat(findReview("a").plan().records()).contains("chart");
+    assertThat(findReview("a").plan().streamRecords().map(ReleasePlan.RecordChange::record))
+        .contains("chart");
     assertThat(releaseWrites(null, "a")).containsExactly(refusal);
     assertThat(releaseWrites(1L, "a")).containsExactly(refusal);
     assertThat(releaseWrites(2L, "a")).containsExactly(createReleased(3));
@@ -312,7 +314,7 @@ final class ReleaseTest extends PatientFixture {
     writeAfter("a", 1, List.of(dependOn("b")), updateChart("dose", 1));
     writeAfter("b", 1, List.of(dependOn("a")), updateChart("bed", 2));
 
-    assertThat(findReview("a").plan().steps()).hasSize(2).allMatch(ReleasePlan.Step::isCopy);
+    assertThat(findReview("a").plan().getSteps()).hasSize(2).allMatch(ReleasePlan.Step::isCopy);
   }
 
   @Test

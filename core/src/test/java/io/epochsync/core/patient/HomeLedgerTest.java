@@ -103,7 +103,8 @@ final class HomeLedgerTest {
   }
 
   private static PatientImage decodeImage(byte[] bytes) {
-    return new PatientImage(bytes, 0, SCOPE, HASHES, ContentSizes.DEFAULT, _ -> new byte[0]);
+    return new PatientImage(
+        new ByteReader(bytes), 0, SCOPE, HASHES, ContentSizes.DEFAULT, _ -> new byte[0]);
   }
 
   private static void assertStampsErased(PatientImage image) {

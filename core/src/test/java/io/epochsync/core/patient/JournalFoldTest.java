@@ -73,16 +73,17 @@ final class JournalFoldTest {
   }
 
   @Test
-  void foldIsWrittenWithoutTheLockThatExportsNeed() {
-    Store store =
-        new ObservedStore(
-            replica.getStore(),
-            () -> {},
-            _ -> assertThat(Thread.holdsLock(JournalFold.LARGE_FOLD_LOCK)).isFalse());
+  void largeFoldsCanWaitForTheirMemoryAfterTheAtomicBatch() {
+    Store store = replica.getStore();
+    Checkpoint checkpoint = replica.getPartition().captureCheckpoint();
+    List<Checkpoint.LateStep> folds = checkpoint.takeLargeSteps(RECORD_COUNT * PHOTO_BYTES);
+    checkpoint.write(store);
+    assertThat(findContentMarkers()).containsAll(PATIENTS);
 
-    replica.getPartition().captureCheckpoint().write(store);
+    folds.forEach(fold -> store.write(fold.work().apply(store)));
+    checkpoint.finish();
 
-    assertThat(findContentMarkers()).isEmpty();
+    assertFolded();
   }
 
   @Test

@@ -10,6 +10,7 @@ import io.epochsync.cluster.runtime.MemoryPool;
 import io.epochsync.consensus.ConsensusConfig;
 import io.epochsync.consensus.runtime.Shard;
 import io.epochsync.protocol.Identifiers;
+import io.epochsync.protocol.ScratchBudget;
 import io.epochsync.storage.RocksStoreProvider;
 import java.lang.management.ManagementFactory;
 import java.net.URI;
@@ -405,6 +406,8 @@ public record NodeConfig(
       overrides.put(MemoryGrant.RESPONSES, (long) inFlightResponseMegabytes << 20);
       overrides.values().removeIf(byteCount -> byteCount == 0);
       overrides.put(MemoryGrant.CACHE, selectCacheBytes(heapBytes, machineBytes));
+      overrides.put(MemoryGrant.BUFFERS, ScratchBudget.computeBytes(heapBytes));
+      overrides.put(MemoryGrant.SNAPSHOTS, RocksStoreProvider.computeSnapshotBytes(heapBytes));
       MemoryPool pool = new MemoryPool(heapBytes, overrides);
       long excessBytes = -pool.getGrantedBytes(MemoryGrant.BLOCKS);
       if (excessBytes > 0) {

@@ -137,7 +137,7 @@ public final class ExportDocuments {
 
   private void writeState(ExportEvent.State state) {
     DetachedPatient.Draft draft =
-        state.content().openDraft(PatientImage.Scope.RECORDS_AND_LEDGER, hashes);
+        state.content().openDraft(PatientImage.Scope.RECORDS_AND_WRITES, hashes);
     startPatientEvent("state", state.patient(), draft.getEntryCount())
         .writeName("version")
         .writeNumber(draft.image.getVersion());

@@ -2,11 +2,14 @@ package io.epochsync.server.json;
 
 import io.epochsync.cluster.api.GatedResponse;
 import io.epochsync.cluster.api.PageFrame;
+import io.epochsync.protocol.ByteWriter;
 import io.epochsync.protocol.Operations;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Iterator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The JSON text of record data, which is encoded in parts and taken in smaller chunks.
@@ -24,6 +27,7 @@ public final class GatedJson {
   /** The text that is encoded and not taken. */
   private final Deque<ByteBuffer> buffers = new ArrayDeque<>();
 
+  private @Nullable Iterator<byte[]> reviewParts;
   private int nextFrameIndex;
   private int nextChunkIndex;
   private boolean hasEncodedEvent;
@@ -56,7 +60,7 @@ public final class GatedJson {
       case GatedResponse.Frames page -> encodeFrames(page.frames());
       case GatedResponse.Document document -> addEnd(document.body());
       case GatedResponse.Patient patient -> encodeRecords(patient);
-      case GatedResponse.HeldWrite heldWrite -> addEnd(HeldDocuments.encodeWrite(heldWrite));
+      case GatedResponse.HeldWrite heldWrite -> encodeReview(heldWrite);
     }
   }
 
@@ -108,6 +112,16 @@ public final class GatedJson {
     } else {
       buffers.add(ByteBuffer.wrap(output.toByteArray()));
     }
+  }
+
+  private void encodeReview(GatedResponse.HeldWrite heldWrite) {
+    reviewParts = reviewParts == null ? HeldDocuments.encodeWrite(heldWrite) : reviewParts;
+    ByteWriter text = new ByteWriter();
+    while (text.size() < TARGET_PART_BYTES && reviewParts.hasNext()) {
+      text.writeRaw(reviewParts.next());
+    }
+    buffers.add(ByteBuffer.wrap(text.getArray(), 0, text.size()));
+    hasEncodedEnd = !reviewParts.hasNext();
   }
 
   private void addEnd(byte[] text) {

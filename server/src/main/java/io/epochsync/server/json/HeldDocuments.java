@@ -17,11 +17,14 @@ import io.epochsync.protocol.ErrorCode;
 import io.epochsync.protocol.Mutation;
 import io.epochsync.protocol.MutationResult;
 import io.epochsync.protocol.Operations;
-import java.util.Map;
-import java.util.stream.Collectors;
+import java.nio.charset.StandardCharsets;
+import java.util.Iterator;
+import java.util.stream.Stream;
 
 /** Encodes the response bodies of the calls on held writes. */
 public final class HeldDocuments {
+  private static final byte[] COMMA = {','};
+
   private HeldDocuments() {}
 
   public static ObjectNode describeWrite(HeldSummary summary) {
@@ -93,7 +96,8 @@ public final class HeldDocuments {
             .putPOJO("missingKeys", refusal.missingKeys()));
   }
 
-  static byte[] encodeWrite(GatedResponse.HeldWrite heldWrite) {
+  /** Returns the parts of the text. Each is encoded on demand, which can read the store. */
+  static Iterator<byte[]> encodeWrite(GatedResponse.HeldWrite heldWrite) {
     HeldReview review = heldWrite.review();
     ObjectNode description =
         describeWrite(heldWrite.summary())
@@ -106,34 +110,47 @@ public final class HeldDocuments {
           .put("discardedAt", Documents.formatTime(discard.timeMillis()))
           .put("isCopied", review.isCopied());
     }
-    JsonOutput output = openWrite(description, review.held());
-    output.writeName("group").writeSymbol('[');
-    for (ReleasePlan.Step step : review.plan().steps()) {
-      output
-          .writeSeparator()
-          .writeRaw(
-              openWrite(describeStep(step, review), step.held()).writeSymbol('}').toByteArray());
+    ReleasePlan plan = review.plan();
+    JsonOutput head = openWrite(description, review.held(), review.held().operations());
+    return Stream.of(
+            Stream.of(head.writeName("group").writeSymbol('[').toByteArray()),
+            addCommas(
+                plan.getSteps().stream()
+                    .map(
+                        step ->
+                            openWrite(
+                                    describeStep(step, review),
+                                    step.held(),
+                                    plan.readOperations(step))
+                                .writeSymbol('}')
+                                .toByteArray())),
+            Stream.of("],\"records\":[".getBytes(StandardCharsets.US_ASCII)),
+            addCommas(plan.streamRecords().map(HeldDocuments::encodeRecord)),
+            Stream.of(new byte[] {']', '}'}))
+        .reduce(Stream.empty(), Stream::concat)
+        .iterator();
+  }
+
+  private static Stream<byte[]> addCommas(Stream<byte[]> elements) {
+    return elements.flatMap(element -> Stream.of(COMMA, element)).skip(1);
+  }
+
+  private static byte[] encodeRecord(ReleasePlan.RecordChange change) {
+    JsonOutput output = new JsonOutput(256).writeSymbol('{').writeMember("record", change.record());
+    EventWriter.writeFields(output.writeName("current"), change.current());
+    EventWriter.writeFields(output.writeName("result"), change.result());
+    if (change.isDeleted()) {
+      output.writeName("isDeleted").writeBoolean(true);
     }
-    output.writeSymbol(']').writeName("records").writeSymbol('[');
-    Map<String, Operations> current = splitRecords(review.plan().current());
-    Map<String, Operations> result = splitRecords(review.plan().result());
-    for (String record : review.plan().records()) {
-      output.writeSeparator().writeSymbol('{').writeMember("record", record);
-      EventWriter.writeFields(output.writeName("current"), current.get(record));
-      EventWriter.writeFields(output.writeName("result"), result.get(record));
-      if (review.deletedRecords().contains(record)) {
-        output.writeName("isDeleted").writeBoolean(true);
-      }
-      output.writeSymbol('}');
-    }
-    return output.writeSymbol(']').writeSymbol('}').toByteArray();
+    return output.writeSymbol('}').toByteArray();
   }
 
   /** Starts an object with the members of {@code description} and the content of {@code held}. */
-  private static JsonOutput openWrite(ObjectNode description, HeldMutation held) {
+  private static JsonOutput openWrite(
+      ObjectNode description, HeldMutation held, Operations operations) {
     long baseVersion = held.baseVersion() == Mutation.UNSEEN_PATIENT ? 0 : held.baseVersion();
     JsonOutput output = Documents.openObject(description.put("baseVersion", baseVersion));
-    EventWriter.writeOperations(output.writeName("operations"), held.operations());
+    EventWriter.writeOperations(output.writeName("operations"), operations);
     return output;
   }
 
@@ -164,12 +181,6 @@ public final class HeldDocuments {
       }
     }
     return description;
-  }
-
-  private static Map<String, Operations> splitRecords(Operations creations) {
-    return creations.split().stream()
-        .collect(
-            Collectors.toMap(creation -> creation.listRecords().getFirst(), creation -> creation));
   }
 
   private static void putConflict(ObjectNode target, MutationResult.Conflict conflict) {

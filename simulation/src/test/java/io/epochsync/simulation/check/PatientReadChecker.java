@@ -11,7 +11,9 @@ import io.epochsync.protocol.MutationResult;
 import io.epochsync.protocol.Operations;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Checks an administrator's read of a patient or of one of its held writes. */
 record PatientReadChecker(Checkers checkers, String patient, long requestTime)
@@ -35,8 +37,12 @@ record PatientReadChecker(Checkers checkers, String patient, long requestTime)
       fence.addPatientData(patient, records);
     } else {
       GatedResponse.HeldWrite held = (GatedResponse.HeldWrite) response;
+      ReleasePlan plan = held.review().plan();
       checkReview(checkers.writes().getTrace(held.summary().key()), held);
-      held.review().listRecordData().forEach(data -> fence.addPatientData(patient, data));
+      fence.addPatientData(patient, held.review().held().operations());
+      fence.addPatientData(patient, joinRecords(plan, ReleasePlan.RecordChange::current));
+      fence.addPatientData(patient, joinRecords(plan, ReleasePlan.RecordChange::result));
+      plan.getSteps().forEach(step -> fence.addPatientData(patient, plan.readOperations(step)));
     }
     return fence;
   }
@@ -58,10 +64,16 @@ record PatientReadChecker(Checkers checkers, String patient, long requestTime)
     ReleaseModel model = new ReleaseModel(checkers.writes(), patient, review.version());
     PatientModel expected = new PatientModel(0);
     expected.getRecords().putAll(checkers.writes().computeRecords(patient, review.version()));
-    expected.getRecords().keySet().retainAll(review.plan().records());
-    checkRecords(review.plan().current(), expected, "I13: a review shows the wrong current values");
-    for (ReleasePlan.Step step : review.plan().steps()) {
-      Operations operations = step.held().operations();
+    expected
+        .getRecords()
+        .keySet()
+        .retainAll(review.plan().streamRecords().map(ReleasePlan.RecordChange::record).toList());
+    checkRecords(
+        joinRecords(review.plan(), ReleasePlan.RecordChange::current),
+        expected,
+        "I13: a review shows the wrong current values");
+    for (ReleasePlan.Step step : review.plan().getSteps()) {
+      Operations operations = review.plan().readOperations(step);
       Map<MutationResult.Conflict, Long> conflicts =
           model.applyWrite(checkers.writes().getTrace(step.getKey()), operations.decode());
       conflicts.replaceAll(
@@ -81,7 +93,19 @@ record PatientReadChecker(Checkers checkers, String patient, long requestTime)
           conflicts);
       expected.applyOperations(PatientModel.convertUpdatesToCreates(operations));
     }
-    checkRecords(review.plan().result(), expected, "I13: a review shows the wrong result");
+    checkRecords(
+        joinRecords(review.plan(), ReleasePlan.RecordChange::result),
+        expected,
+        "I13: a review shows the wrong result");
+  }
+
+  private static Operations joinRecords(
+      ReleasePlan plan, Function<ReleasePlan.RecordChange, Operations> getCreation) {
+    return Operations.encode(
+        plan.streamRecords()
+            .flatMap(change -> Stream.ofNullable(getCreation.apply(change)))
+            .flatMap(creation -> creation.decode().stream())
+            .toList());
   }
 
   private void checkRecords(Operations creations, PatientModel expected, String rule) {

@@ -291,6 +291,11 @@ public final class SimulatedNode {
     return dataPlaneConfig.memory().getUsedBytes(MemoryGrant.PAGES);
   }
 
+  /** As {@link #getPageMemoryBytes}, for jobs. */
+  public long getWorkMemoryBytes() {
+    return dataPlaneConfig.memory().getUsedBytes(MemoryGrant.WORK);
+  }
+
   /** Returns the latest process. */
   public ClusterNode getProcess() {
     return process;

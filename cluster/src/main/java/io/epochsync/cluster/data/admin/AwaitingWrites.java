@@ -4,15 +4,14 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.epochsync.cluster.api.HeldWriteService.AwaitingList;
 import io.epochsync.cluster.api.HeldWriteService.AwaitingWrite;
-import io.epochsync.cluster.data.fence.PageMemory;
 import io.epochsync.cluster.data.replica.PartitionCall;
 import io.epochsync.cluster.data.replica.PartitionReplica;
 import io.epochsync.cluster.data.routing.Directories;
 import io.epochsync.cluster.runtime.RpcTypes;
 import io.epochsync.core.model.Hashes;
-import io.epochsync.core.partition.PartitionConfig;
 import io.epochsync.core.partition.ReleasePlan;
 import io.epochsync.core.patient.ConflictFinder;
+import io.epochsync.core.patient.ContentSizes;
 import io.epochsync.core.patient.ContentSnapshot;
 import io.epochsync.core.patient.HeldWrite;
 import io.epochsync.core.patient.PatientCopy;
@@ -20,6 +19,7 @@ import io.epochsync.core.patient.PatientImage;
 import io.epochsync.core.store.Store;
 import io.epochsync.protocol.MutationResult.Conflict;
 import io.epochsync.protocol.OperationScanner;
+import io.epochsync.protocol.Operations;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -41,13 +41,12 @@ public final class AwaitingWrites {
 
   private static final int MAX_LISTED_WRITES = 1000;
   private static final int MAX_CONFLICTS_PER_WRITE = 100;
-  private static final long MAX_PLAN_BYTES = PartitionConfig.MIN_REVIEW_BYTES;
+
+  /** Every tablet of the patient can repeat the call, so it plans no large group. */
+  private static final long MAX_PLAN_BYTES = ContentSizes.DEFAULT.getMaxPlanBytes();
 
   /** The plans of a ledger with more dependencies would outlast the request. */
   private static final long MAX_PLANNED_DEPENDENCIES = 500_000;
-
-  /** A plan holds about this many copies of its input. */
-  private static final int PLAN_COPY_COUNT = 4;
 
   private static final Response MOVING = new Response(null);
 
@@ -85,7 +84,8 @@ public final class AwaitingWrites {
               }
               Hashes hashes = replica.getState().getHashes();
               ContentSnapshot snapshot = copy.createSnapshot();
-              long loadBytes = copy.estimateLoadBytes();
+              long loadBytes =
+                  copy.estimateLoadBytes() + ReleasePlan.estimateBytes(copy, ContentSizes.DEFAULT);
               Function<Store, Response> job =
                   store ->
                       new Response(
@@ -93,17 +93,7 @@ public final class AwaitingWrites {
                               store,
                               PatientImage.Scope.RECORDS_AND_LEDGER,
                               image -> describeWrites(image, query, hashes)));
-              long inputBytes =
-                  Math.min(copy.getRecordBytesBound() + copy.getHeldBytes(), MAX_PLAN_BYTES);
-              return replica
-                  .pageMemory
-                  .reserve(new PageMemory.Demand(PLAN_COPY_COUNT * inputBytes, 0))
-                  .thenCompose(
-                      memory ->
-                          replica
-                              .loader
-                              .readContent(loadBytes, job)
-                              .whenComplete((_, _) -> memory.release()));
+              return replica.loader.readContent(loadBytes, job);
             });
   }
 
@@ -122,9 +112,9 @@ public final class AwaitingWrites {
         image.getLedger().countDependencies() > MAX_PLANNED_DEPENDENCIES ? List.of() : ownKeys,
         MAX_PLAN_BYTES,
         hashes,
-        step -> {
+        (step, operations) -> {
           if (step.held().write().author().user().equals(query.user)) {
-            conflictsByKey.put(step.getKey(), listOwnConflicts(step));
+            conflictsByKey.put(step.getKey(), listOwnConflicts(step, operations));
           }
         });
     return new AwaitingList(
@@ -142,9 +132,9 @@ public final class AwaitingWrites {
    * A conflict in a field that the write does not name becomes one of its record, unless a rule
    * names it.
    */
-  private static List<Conflict> listOwnConflicts(ReleasePlan.Step step) {
+  private static List<Conflict> listOwnConflicts(ReleasePlan.Step step, Operations operations) {
     Set<Conflict> namedFields = new HashSet<>();
-    for (OperationScanner scanner = step.held().operations().scan(); scanner.nextOperation(); ) {
+    for (OperationScanner scanner = operations.scan(); scanner.nextOperation(); ) {
       while (scanner.nextField()) {
         namedFields.add(new Conflict(scanner.getRecord(), scanner.getFieldName()));
       }

@@ -29,7 +29,6 @@ import io.epochsync.core.model.Hashes;
 import io.epochsync.core.model.TeamRef;
 import io.epochsync.core.partition.HeldReview;
 import io.epochsync.core.partition.Partition;
-import io.epochsync.core.partition.ReleasePlan;
 import io.epochsync.core.patient.Assignment;
 import io.epochsync.core.patient.HeldMutation;
 import io.epochsync.core.patient.PatientImage;
@@ -52,7 +51,6 @@ public final class HeldWrites implements HeldWriteService {
       PartitionCall.createQuery(
           RpcTypes.READ_REVIEW_ACCESS, Target.class, Access.class, HeldWrites::readAccess);
 
-  private final long maxReviewBytes;
   private final EventLoop loop;
   private final ClusterView view;
   private final Hashes hashes;
@@ -86,7 +84,6 @@ public final class HeldWrites implements HeldWriteService {
   }
 
   public HeldWrites(
-      long maxReviewBytes,
       EventLoop loop,
       ClusterView view,
       Hashes hashes,
@@ -94,7 +91,6 @@ public final class HeldWrites implements HeldWriteService {
       AdminRouter adminRouter,
       Directories directories,
       PatientRead.Factory patientReads) {
-    this.maxReviewBytes = maxReviewBytes;
     this.loop = loop;
     this.view = view;
     this.hashes = hashes;
@@ -152,8 +148,10 @@ public final class HeldWrites implements HeldWriteService {
                 return;
               }
               PatientRead.Query query =
-                  review.createQuery(
-                      image -> reviewWrite(image, patient, key, review.access.admissionTeam));
+                  review
+                      .createQuery(
+                          image -> reviewWrite(image, patient, key, review.access.admissionTeam))
+                      .markReview();
               patientReads.createRead(query, channel).start();
             });
   }
@@ -452,13 +450,6 @@ public final class HeldWrites implements HeldWriteService {
     HeldMutation held = image.getLedger().findHeldMutation(key);
     if (held == null) {
       throw createNotFound(patient, key);
-    }
-    String exceededLimit =
-        ReleasePlan.findExceededLimit(
-            ReleasePlan.countInputBytes(image, List.of(key)), maxReviewBytes, "this node");
-    if (exceededLimit != null) {
-      throw new ApiException(
-          ErrorCode.TOO_LARGE, "held write " + key + " cannot be reviewed: " + exceededLimit);
     }
     return new GatedResponse.HeldWrite(
         HeldWriteListing.summarizeWrite(patient, held.write(), admissionTeam),

@@ -22,6 +22,7 @@ import io.epochsync.core.model.Author;
 import io.epochsync.core.model.TeamRef;
 import io.epochsync.core.page.PageScope;
 import io.epochsync.core.partition.Partition;
+import io.epochsync.core.partition.ReleasePlan;
 import io.epochsync.core.patient.Assignment;
 import io.epochsync.core.patient.ContentSnapshot;
 import io.epochsync.core.patient.PatientCopy;
@@ -66,6 +67,7 @@ public final class PatientRead implements GatedTransmission.Sender {
    *
    * @param reviewer the read fails if its user loses one of its teams
    * @param responseBytes the size of the response, or 0 if that depends on the patient
+   * @param isReview whether the response retains the image and a {@link ReleasePlan}
    * @param extractor runs on a worker, and can throw {@link ApiException}
    */
   public record Query(
@@ -73,20 +75,25 @@ public final class PatientRead implements GatedTransmission.Sender {
       @Nullable Reviewer reviewer,
       @Nullable Member member,
       int responseBytes,
+      boolean isReview,
       BiFunction<Assignment, PatientImage, GatedResponse> extractor) {
     Query(
         String patient,
         @Nullable Reviewer reviewer,
         BiFunction<Assignment, PatientImage, GatedResponse> extractor) {
-      this(patient, reviewer, null, 0, extractor);
+      this(patient, reviewer, null, 0, false, extractor);
     }
 
     Query withMember(Member reader) {
-      return new Query(patient, reviewer, reader, responseBytes, extractor);
+      return new Query(patient, reviewer, reader, responseBytes, isReview, extractor);
     }
 
     Query withResponseBytes(int byteCount) {
-      return new Query(patient, reviewer, member, byteCount, extractor);
+      return new Query(patient, reviewer, member, byteCount, isReview, extractor);
+    }
+
+    Query markReview() {
+      return new Query(patient, reviewer, member, responseBytes, true, extractor);
     }
   }
 
@@ -214,7 +221,7 @@ public final class PatientRead implements GatedTransmission.Sender {
               long readEpoch = team.getReadEpoch();
               Assignment assignment = location.getAssignment(copy);
               ContentSnapshot snapshot = copy.createSnapshot();
-              long loadBytes = copy.estimateLoadBytes();
+              long loadBytes = estimateJobBytes(copy);
               return reserveMemory(copy)
                   .thenCompose(
                       memory ->
@@ -281,11 +288,20 @@ public final class PatientRead implements GatedTransmission.Sender {
     if (responseBytes > 0) {
       return pageMemory.reserve(new PageMemory.Demand(responseBytes, 0));
     }
+    if (query.isReview) {
+      return pageMemory.reserve(new PageMemory.Demand(0, estimateJobBytes(copy)));
+    }
     long recordBytes = Math.min(copy.getRecordBytesBound(), Limits.MAX_PATIENT_BYTES);
-    long reviewBytes = Math.min(recordBytes + copy.getHeldBytes(), config.getMaxReviewBytes());
+    long partBytes = Math.min(recordBytes, Limits.MAX_RECORD_BYTES);
     return pageMemory.reserve(
-        new PageMemory.Demand(
-            Math.max(recordBytes, reviewBytes), SizeEstimator.JSON.estimateBytes(reviewBytes, 1)));
+        new PageMemory.Demand(recordBytes, SizeEstimator.JSON.estimateBytes(partBytes, 1)));
+  }
+
+  private long estimateJobBytes(PatientCopy copy) {
+    return copy.estimateLoadBytes()
+        + (requireNonNull(query).isReview
+            ? ReleasePlan.estimateBytes(copy, config.contentSizes())
+            : 0);
   }
 
   /** Returns a completed future, because an exception on a worker would stop the node. */

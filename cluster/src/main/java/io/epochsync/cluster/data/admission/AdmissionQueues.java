@@ -35,14 +35,9 @@ public final class AdmissionQueues {
 
   private static final int MAX_WAITING_PAGES = 200_000;
 
-  /** The part of the pool that each window of {@link #loads} has, in the heap outside the pool. */
-  private static final int LOAD_WINDOW_DIVISOR = 16;
-
   private final EventLoop loop;
-  private final MemoryPool memory;
 
   public final BulkWriteScheduler bulkWrites;
-  public final LoadAdmission loads;
 
   /** Where purges wait, at the leader of the patient's directory. */
   public final AdmissionQueue purges;
@@ -53,10 +48,8 @@ public final class AdmissionQueues {
   /** As {@link #importedPatients}, for the patients that bulk pushes create. */
   public final AdmissionQueue pushedPatients;
 
-  /** Where handoffs wait for the memory of their rows. Large ones do not delay small ones. */
+  /** Where small handoffs wait for the memory of their rows. Large ones use {@link WorkMemory}. */
   public final AdmissionQueue smallHandoffs;
-
-  public final AdmissionQueue largeHandoffs;
 
   /** Where large batches of outboxes wait for the memory of their fragments. */
   public final AdmissionQueue outboxBatches;
@@ -66,10 +59,8 @@ public final class AdmissionQueues {
 
   public AdmissionQueues(EventLoop loop, MemoryPool memory) {
     this.loop = loop;
-    this.memory = memory;
     bulkWrites = new BulkWriteScheduler(loop, memory.getGrantedBytes(MemoryGrant.REQUESTS));
 
-    loads = new LoadAdmission(loop, memory.getTotalBytes() / LOAD_WINDOW_DIVISOR);
     purges =
         new AdmissionQueue(
             loop,
@@ -77,8 +68,14 @@ public final class AdmissionQueues {
             () -> bulkWrites.hasLivePushes() ? SHARED_PURGE_WINDOW : EXCLUSIVE_PURGE_WINDOW,
             MAX_WAITING_PURGES,
             MAX_PURGE_HOLD_MILLIS);
-    smallHandoffs = createHandoffQueue("small handoffs");
-    largeHandoffs = createHandoffQueue("large handoffs");
+    // A handoff has committed, so it is never refused, and it counts for as long as it holds rows.
+    smallHandoffs =
+        new AdmissionQueue(
+            loop,
+            "small handoffs",
+            () -> memory.getGrantedBytes(MemoryGrant.TRANSFERS) / 2,
+            Long.MAX_VALUE,
+            Integer.MAX_VALUE);
     outboxBatches =
         new AdmissionQueue(
             loop,
@@ -99,18 +96,6 @@ public final class AdmissionQueues {
             Stream.of(purges, importedPatients, pushedPatients, changePages, resyncPages)
                 .map(AdmissionQueue::collectStatistics))
         .toList();
-  }
-
-  /**
-   * A handoff has committed, so it is never refused, and it counts for as long as it holds rows.
-   */
-  private AdmissionQueue createHandoffQueue(String name) {
-    return new AdmissionQueue(
-        loop,
-        name,
-        () -> memory.getGrantedBytes(MemoryGrant.TRANSFERS) / 2,
-        Long.MAX_VALUE,
-        Integer.MAX_VALUE);
   }
 
   private AdmissionQueue createPatientQueue(String name) {

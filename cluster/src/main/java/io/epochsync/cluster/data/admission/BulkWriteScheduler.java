@@ -34,8 +34,6 @@ public final class BulkWriteScheduler {
   /** The JSON of ordinary mutations is about this much larger than the weight of their command. */
   private static final int BODY_BYTES_PER_WEIGHT = 3;
 
-  public final ReleaseQueues releases;
-
   private final EventLoop loop;
   private final long maxQueuedBytes;
   private final BulkLimit limit = new BulkLimit();
@@ -50,7 +48,6 @@ public final class BulkWriteScheduler {
   BulkWriteScheduler(EventLoop loop, long maxQueuedBytes) {
     this.loop = loop;
     this.maxQueuedBytes = maxQueuedBytes;
-    releases = new ReleaseQueues(loop);
     shardQueue =
         new AdmissionQueue(
             loop,

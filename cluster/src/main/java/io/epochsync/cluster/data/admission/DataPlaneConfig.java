@@ -2,7 +2,6 @@ package io.epochsync.cluster.data.admission;
 
 import io.epochsync.cluster.runtime.MemoryGrant;
 import io.epochsync.cluster.runtime.MemoryPool;
-import io.epochsync.core.partition.PartitionConfig;
 import io.epochsync.core.patient.ContentSizes;
 import java.time.Duration;
 import java.util.Optional;
@@ -97,18 +96,6 @@ public record DataPlaneConfig(
         newQuotas,
         newShortage,
         new DiskPool(diskSpace));
-  }
-
-  /**
-   * Returns the size of the writes and records that one review or release may load. It holds
-   * several copies of them.
-   */
-  public long getMaxReviewBytes() {
-    return computeMaxReviewBytes(memory);
-  }
-
-  static long computeMaxReviewBytes(MemoryPool shardMemory) {
-    return Math.max(shardMemory.getTotalBytes() / 9, PartitionConfig.MIN_REVIEW_BYTES);
   }
 
   /**

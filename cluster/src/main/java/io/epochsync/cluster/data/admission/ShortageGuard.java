@@ -58,7 +58,6 @@ public final class ShortageGuard {
   private static final RecordCodec<Response> RESPONSE_CODEC = RecordCodec.of(Response.class);
 
   public final FanOutAdmission fanOuts;
-  public final ReleaseLimits releaseLimits;
 
   private final CapacityCache capacities;
   private final Shard shard;
@@ -124,7 +123,6 @@ public final class ShortageGuard {
     this.config = config;
     this.leaderStatuses = leaderStatuses;
     capacities = new CapacityCache(loop, rpc, view, this::measureCapacity);
-    releaseLimits = new ReleaseLimits(view, capacities);
     fanOuts = new FanOutAdmission(loop, view, config.disk(), capacities, this::findBacklogRefusal);
     rpc.registerHandler(
         RpcTypes.ANNOUNCE_SHORTAGE,
@@ -137,7 +135,7 @@ public final class ShortageGuard {
 
   public NodeCapacity measureCapacity() {
     DiskSpace space = config.disk().findSpace().orElse(DiskSpace.UNLIMITED);
-    return new NodeCapacity(space.freeBytes(), space.reserveBytes(), config.getMaxReviewBytes());
+    return new NodeCapacity(space.freeBytes(), space.reserveBytes());
   }
 
   /** See {@link io.epochsync.cluster.spi.DataPlane#updateCapacities}. */
@@ -208,7 +206,6 @@ public final class ShortageGuard {
           }
           hasAnnouncedShortage = shortage != null;
           capacities.pollNodes();
-          leaderStatuses.get().map(ReplicaStatus::group).forEach(releaseLimits::watchReplicas);
           schedule();
         });
   }

@@ -297,19 +297,23 @@ public final class ExportRead implements GatedTransmission.Sender {
       PartitionReplica replica, ExportPlanner.Plan plan, boolean isInconsistent) {
     List<String> replicas = router.getReplicaUrls(replica.partition);
     Function<Store, ExportPage> reader = plan.reader().andThen(page -> page.withReplicas(replicas));
+    // The rows and their encoding are in memory at once.
+    long byteCount = 2 * plan.estimatedBytes();
     if (!isInconsistent) {
-      return replica.store.runJob(priority, reader.andThen(this::encodePage));
+      return replica.loader.readContent(priority, byteCount, reader.andThen(this::encodePage));
     }
     return replica
-        .store
-        .runJob(priority, reader)
+        .loader
+        .readContent(priority, byteCount, reader)
         .thenCompose(
             page ->
                 PurgeSearch.findPurges(directories, router, page.collectPatients())
                     .thenCompose(
                         purges ->
-                            replica.store.runJob(
-                                priority, _ -> encodePage(page.applyPurges(purges, hashes)))));
+                            replica.loader.readContent(
+                                priority,
+                                byteCount,
+                                _ -> encodePage(page.applyPurges(purges, hashes)))));
   }
 
   /** Returns empty if the only patient of the page has left. */

@@ -273,11 +273,8 @@ public final class PageMemory {
       case GatedResponse.Document document -> List.of(Payload.wrap(document.body()));
       case GatedResponse.Patient patient ->
           patient.records().stream().map(Operations::getBytes).map(Payload::wrap).toList();
-      case GatedResponse.HeldWrite held ->
-          held.review().listRecordData().stream()
-              .map(Operations::getBytes)
-              .map(Payload::wrap)
-              .toList();
+      // Its text is encoded from an image, which counts as the text's demand.
+      case GatedResponse.HeldWrite _ -> List.of();
     };
   }
 }

@@ -3,6 +3,7 @@ package io.epochsync.cluster.data.maintenance;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import io.epochsync.cluster.data.admission.AdmissionQueue;
 import io.epochsync.cluster.data.admission.DataPlaneConfig;
+import io.epochsync.cluster.data.admission.WorkMemory;
 import io.epochsync.cluster.data.fence.PageMemory;
 import io.epochsync.cluster.data.replica.PartitionReplica;
 import io.epochsync.cluster.data.replica.SharedBuilds;
@@ -36,8 +37,8 @@ public final class MemoryMonitor {
       SharedBuilds builds,
       StateCaches caches,
       PageMemory pageMemory,
-      AdmissionQueue smallHandoffs,
-      AdmissionQueue largeHandoffs) {
+      WorkMemory workMemory,
+      AdmissionQueue smallHandoffs) {
     this.loop = loop;
     this.replicas = replicas;
     this.builds = builds;
@@ -51,7 +52,7 @@ public final class MemoryMonitor {
     pool.trackUsage(MemoryGrant.CHECKPOINTS, this::sumBufferedBytes);
 
     pool.trackUsage(MemoryGrant.TRANSFERS, smallHandoffs::getRunningWeight);
-    pool.trackUsage(MemoryGrant.TRANSFERS, largeHandoffs::getRunningWeight);
+    pool.trackUsage(MemoryGrant.WORK, workMemory::getUsedBytes);
     pool.trackUsage(MemoryGrant.LOG, () -> host.getLogStatus().cachedBytes());
     pool.trackUsage(MemoryGrant.PAGES, pageMemory::getUsedBytes);
     if (isHeapPreTouched() && !WarmUpThreads.containsCurrentThread()) {
@@ -70,8 +71,12 @@ public final class MemoryMonitor {
         INTERVAL_MILLIS,
         () -> {
           pool.sampleUsage();
+          long excessBytes =
+              Math.max(
+                  0, pool.getUsedBytes(MemoryGrant.WORK) - pool.getGrantedBytes(MemoryGrant.WORK));
           builds.setHeapBudgetBytes(
-              Math.max(pool.getGrantedBytes(MemoryGrant.BLOCKS), pool.getSpareBytes()));
+              Math.max(
+                  pool.getGrantedBytes(MemoryGrant.BLOCKS), pool.getSpareBytes() - excessBytes));
           schedule();
         });
   }

@@ -2,6 +2,7 @@ package io.epochsync.cluster.data.replica;
 
 import io.epochsync.cluster.api.AdminCall.KeyShare;
 import io.epochsync.cluster.data.admission.DataPlaneConfig;
+import io.epochsync.cluster.runtime.MemoryGrant;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.core.command.Command;
 import io.epochsync.core.directory.CallLedger;
@@ -18,9 +19,6 @@ import org.jspecify.annotations.Nullable;
  * the event loop.
  */
 final class CallKeyLimit {
-  /** The part of the pool that the keys of a shard may have, in the heap outside the pool. */
-  private static final int POOL_DIVISOR = 3;
-
   private static final long MIN_SHARD_BYTES = 1 << 20;
   private static final int KEY_BYTES = 150;
 
@@ -50,7 +48,7 @@ final class CallKeyLimit {
     this.replica = replica;
     this.commit = commit;
     shardKeyCount =
-        Math.max(MIN_SHARD_BYTES, config.memory().getTotalBytes() / POOL_DIVISOR) / KEY_BYTES;
+        Math.max(MIN_SHARD_BYTES, config.memory().getGrantedBytes(MemoryGrant.KEYS)) / KEY_BYTES;
   }
 
   /** Returns the error for {@code command}, or null unless it adds a key above {@code share}. */

@@ -160,17 +160,7 @@ public final class CommandQueue {
     if (refusal != null) {
       return failedFuture(refusal);
     }
-    return replica
-        .loader
-        .findCopy(release.team(), release.patient())
-        .thenCompose(
-            home ->
-                bulkWrites.releases.submitDecision(
-                    home.map(copy -> copy.getHeldBytes() + copy.getRecordBytesBound()).orElse(0L),
-                    () ->
-                        deadline.hasPassed(view.getLocalNode(), loop)
-                            ? failedFuture(CommandDeadline.createFailure())
-                            : enqueue(release, deadline, 0)));
+    return enqueue(release, deadline, 0);
   }
 
   private CompletableFuture<CommandResult> admitCommand(
@@ -252,22 +242,20 @@ public final class CommandQueue {
   /** The command is prepared here, because a purge can overtake a command that awaits admission. */
   private CompletableFuture<CommandResult> enqueue(
       Command command, CommandDeadline deadline, long bulkWeight) {
-    Reservation reservation =
-        new Reservation(
-            new HeldWriteQuota(heldWriteQuota),
-            command instanceof Command.Review
-                ? shortages.releaseLimits.getFollowerLimitBytes(replica.partition)
-                : Long.MAX_VALUE);
+    Reservation reservation = new Reservation(new HeldWriteQuota(heldWriteQuota));
     int writeLevel = replica.getWriteLevel();
     return replica.loader.runOperation(
         bulkWeight > 0 ? EventLoop.Priority.BULK_WRITE : EventLoop.Priority.URGENT,
-        prefetch ->
-            closure == null
-                ? replica
-                    .getState()
-                    .prepareCommand(
-                        command, writeLevel, loop.getWallMillis(), reservation, prefetch)
-                : command,
+        prefetch -> {
+          if (command instanceof Command.Review) {
+            prefetch.setCancellation(() -> deadline.hasPassed(view.getLocalNode(), loop));
+          }
+          return closure == null && !prefetch.isCanceled()
+              ? replica
+                  .getState()
+                  .prepareCommand(command, writeLevel, loop.getWallMillis(), reservation, prefetch)
+              : command;
+        },
         prepared -> enqueuePrepared(prepared, writeLevel, reservation, deadline, bulkWeight));
   }
 
@@ -281,6 +269,9 @@ public final class CommandQueue {
       return failedFuture(closure);
     }
     if (command instanceof Command.Review undecided) {
+      if (deadline.hasPassed(view.getLocalNode(), loop)) {
+        return failedFuture(CommandDeadline.createFailure());
+      }
       // Its entry would have this result too, and the caller repeats it every few milliseconds.
       return completedFuture(
           new CommandResult.Written(

@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import io.epochsync.cluster.data.admission.AdmissionQueue;
 import io.epochsync.cluster.data.admission.DataPlaneConfig;
 import io.epochsync.cluster.data.admission.FanOutAdmission;
+import io.epochsync.cluster.data.admission.WorkMemory;
 import io.epochsync.cluster.runtime.RpcTypes;
 import io.epochsync.cluster.spi.ClusterView;
 import io.epochsync.consensus.UnavailableException;
@@ -23,6 +24,7 @@ import io.epochsync.core.patient.ContentChunk;
 import io.epochsync.core.patient.Handoff;
 import io.epochsync.core.patient.HandoffContent;
 import io.epochsync.core.patient.PatientCopy;
+import io.epochsync.core.store.Store;
 import io.epochsync.protocol.ApiException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -31,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -69,7 +72,6 @@ public final class HandoffSender {
   private final LeaderCaller router;
   private final ClusterView view;
   private final AdmissionQueue smallHandoffs;
-  private final AdmissionQueue largeHandoffs;
   private final FanOutAdmission fanOutAdmission;
   private final Retrier retrier;
 
@@ -91,7 +93,6 @@ public final class HandoffSender {
       DataPlaneConfig config,
       LeaderCaller router,
       AdmissionQueue smallHandoffs,
-      AdmissionQueue largeHandoffs,
       FanOutAdmission fanOutAdmission,
       StalledDestinations stalledDestinations,
       PartitionReplica replica,
@@ -102,7 +103,6 @@ public final class HandoffSender {
     this.view = view;
     this.router = router;
     this.smallHandoffs = smallHandoffs;
-    this.largeHandoffs = largeHandoffs;
     this.fanOutAdmission = fanOutAdmission;
     String task = "A handoff of partition " + replica.partition;
     retrier = new Retrier(loop, Backoff.DELIVERY, task);
@@ -291,16 +291,31 @@ public final class HandoffSender {
     }
 
     private CompletableFuture<Void> queueContent(PatientCopy.Role role, long byteCount) {
-      boolean isSmall = byteCount <= MAX_SMALL_HANDOFF_BYTES;
-      EventLoop.Priority priority =
-          isSmall ? EventLoop.Priority.URGENT : EventLoop.Priority.AWAITED_MAINTENANCE;
-      AdmissionQueue queue = isSmall ? smallHandoffs : largeHandoffs;
-      return queue.submit(
-          byteCount,
-          () ->
-              hasStalledRecipient(role)
-                  ? completedFuture(null)
-                  : useSourceCopy(copy -> readContent(copy, role, priority, queue)));
+      if (byteCount <= MAX_SMALL_HANDOFF_BYTES) {
+        return smallHandoffs.submit(
+            byteCount,
+            () ->
+                transferContent(
+                    role,
+                    job -> replica.store.runJob(EventLoop.Priority.URGENT, job),
+                    () -> smallHandoffs.getQueuedWeight() > 0));
+      }
+      WorkMemory.Reservation memory = replica.workMemory.createReservation(WorkMemory.Kind.HANDOFF);
+      // The copy is looked up after the wait, and outside the job, because that can await an entry.
+      return memory
+          .runJob(byteCount, () -> completedFuture(true))
+          .thenCompose(
+              _ ->
+                  transferContent(
+                      role,
+                      job ->
+                          memory.runJob(
+                              0,
+                              () ->
+                                  replica.store.runJob(
+                                      EventLoop.Priority.AWAITED_MAINTENANCE, job)),
+                      () -> replica.workMemory.hasWaiters(WorkMemory.Kind.HANDOFF)))
+          .whenComplete((_, _) -> memory.release());
     }
 
     private boolean hasStalledRecipient(PatientCopy.Role role) {
@@ -308,16 +323,21 @@ public final class HandoffSender {
           .anyMatch(recipient -> stalledDestinations.contains(recipient.team().partition()));
     }
 
-    private CompletableFuture<Void> readContent(
-        PatientCopy copy,
+    /** {@code hasWaiters} returns whether other handoffs wait for the memory of this one. */
+    private CompletableFuture<Void> transferContent(
         PatientCopy.Role role,
-        EventLoop.Priority priority,
-        AdmissionQueue queue) {
-      HandoffContent export = new HandoffContent(copy, role);
-      return replica
-          .store
-          .runJob(priority, store -> export.readChunks(store, chunkBytes))
-          .thenCompose(chunks -> sendContent(role, chunks, queue));
+        Function<Function<Store, List<ContentChunk>>, CompletableFuture<List<ContentChunk>>> runJob,
+        BooleanSupplier hasWaiters) {
+      if (hasStalledRecipient(role)) {
+        return completedFuture(null);
+      }
+      return useSourceCopy(
+          copy -> {
+            HandoffContent export = new HandoffContent(copy, role);
+            return runJob
+                .apply(store -> export.readChunks(store, chunkBytes))
+                .thenCompose(chunks -> sendContent(role, chunks, hasWaiters));
+          });
     }
 
     /** Skips {@code task} if a command of an earlier leader has ended the handoff. */
@@ -340,7 +360,7 @@ public final class HandoffSender {
     }
 
     private CompletableFuture<Void> sendContent(
-        PatientCopy.Role role, List<ContentChunk> chunks, AdmissionQueue queue) {
+        PatientCopy.Role role, List<ContentChunk> chunks, BooleanSupplier hasWaiters) {
       if (listRecipients(role).isEmpty() || chunks.isEmpty()) {
         return completedFuture(null);
       }
@@ -357,12 +377,12 @@ public final class HandoffSender {
           Futures.callAll(
               listRecipients(role).subList(0, step.teamCount),
               recipient ->
-                  new Transfer(recipient, chunks, queue, step)
+                  new Transfer(recipient, chunks, hasWaiters, step)
                       .start()
                       .thenApply(_ -> remaining.remove(recipient)));
       // A failed transfer sends nothing more, and its repeat reserves again.
       step.grant.releaseAfter(transfers.handle((_, _) -> true));
-      return transfers.thenCompose(_ -> sendContent(role, chunks, queue));
+      return transfers.thenCompose(_ -> sendContent(role, chunks, hasWaiters));
     }
 
     /**
@@ -378,12 +398,12 @@ public final class HandoffSender {
     }
 
     /**
-     * Sends an export to one recipient. If that stalls while other exports wait in {@code queue},
-     * the transfer fails and drops the rows. The next one continues after the committed chunks.
+     * Sends an export to one recipient. If that stalls while other exports wait for memory, the
+     * transfer fails and drops the rows. The next one continues after the committed chunks.
      */
     private final class Transfer {
       private final Handoff.Recipient recipient;
-      private final AdmissionQueue queue;
+      private final BooleanSupplier hasWaiters;
       private final FanOutAdmission.HandoffStep step;
       private final CompletableFuture<Void> adoption = new CompletableFuture<>();
       private List<ContentChunk> chunks;
@@ -392,12 +412,12 @@ public final class HandoffSender {
       Transfer(
           Handoff.Recipient recipient,
           List<ContentChunk> chunks,
-          AdmissionQueue queue,
+          BooleanSupplier hasWaiters,
           FanOutAdmission.HandoffStep step) {
         this.step = step;
         this.recipient = recipient;
         this.chunks = chunks;
-        this.queue = queue;
+        this.hasWaiters = hasWaiters;
       }
 
       CompletableFuture<Void> start() {
@@ -448,7 +468,7 @@ public final class HandoffSender {
       }
 
       private void checkStall() {
-        if (queue.getQueuedWeight() > 0) {
+        if (hasWaiters.getAsBoolean()) {
           stallMillis = Math.min(2 * stallMillis, MAX_STALL_MILLIS);
           fail(new UnavailableException("team " + recipient.team().name() + " commits no chunk"));
         } else {

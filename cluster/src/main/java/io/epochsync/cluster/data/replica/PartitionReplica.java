@@ -5,10 +5,9 @@ import static java.util.Objects.requireNonNull;
 import io.epochsync.cluster.data.admission.BulkLoad;
 import io.epochsync.cluster.data.admission.DataPlaneConfig;
 import io.epochsync.cluster.data.admission.DecisionCounter;
-import io.epochsync.cluster.data.admission.LoadAdmission;
+import io.epochsync.cluster.data.admission.WorkMemory;
 import io.epochsync.cluster.data.fence.AppliedIndexWaiters;
 import io.epochsync.cluster.data.fence.LeaseHolder;
-import io.epochsync.cluster.data.fence.PageMemory;
 import io.epochsync.cluster.data.fence.SendGate;
 import io.epochsync.cluster.runtime.RuleViolation;
 import io.epochsync.cluster.spi.ClusterView;
@@ -49,7 +48,7 @@ public final class PartitionReplica implements DataPlane.Replica, PartitionListe
   public final InboxWaiters inboxWaiters;
   public final LeaseHolder leases;
   public final SendGate gate;
-  public final PageMemory pageMemory;
+  public final WorkMemory workMemory;
   public final TeamWatchers watchers;
   public final RecentDepartures departures;
 
@@ -76,8 +75,7 @@ public final class PartitionReplica implements DataPlane.Replica, PartitionListe
       LeaderCaller router,
       SharedBuilds builds,
       StateCaches caches,
-      LoadAdmission loads,
-      PageMemory pageMemory,
+      WorkMemory workMemory,
       CheckpointBacklog backlog,
       BulkLoad bulkLoad,
       DecisionCounter decisions,
@@ -90,7 +88,7 @@ public final class PartitionReplica implements DataPlane.Replica, PartitionListe
     this.replicas = replicas;
     this.builds = builds;
     this.decisions = decisions;
-    this.pageMemory = pageMemory;
+    this.workMemory = workMemory;
     this.erasureInvalidator = erasureInvalidator;
     this.leaderFactory = leaderFactory;
     this.partition = partition;
@@ -107,7 +105,7 @@ public final class PartitionReplica implements DataPlane.Replica, PartitionListe
     gate = new SendGate(loop, config, leases, appliedIndex);
     watchers = new TeamWatchers(loop, shardWaiters);
     departures = new RecentDepartures(loop);
-    loader = new StateLoader(loop, caches, loads, this);
+    loader = new StateLoader(loop, caches, workMemory, this);
     stateMachine =
         new PartitionStateMachine(
             loop,

@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.epochsync.cluster.data.admission.BulkLoad;
 import io.epochsync.cluster.data.admission.DataPlaneConfig;
 import io.epochsync.cluster.data.admission.DecisionCounter;
+import io.epochsync.cluster.data.admission.WorkMemory;
 import io.epochsync.cluster.runtime.SchedulingDecision;
 import io.epochsync.cluster.spi.ClusterView;
 import io.epochsync.consensus.ReplicatedStateMachine;
@@ -82,10 +83,8 @@ public final class PartitionStateMachine implements ReplicatedStateMachine {
   /** Pins what the next entry needs while its other loads run. */
   private final Prefetch entryPrefetch = new Prefetch();
 
-  /** Null unless the next entry has asked {@link ReleaseQueues} for a permit. */
-  private @Nullable CompletableFuture<Void> releasePermit;
-
-  private CompletableFuture<Void> releaseApplied = new CompletableFuture<>();
+  /** The memory of the held writes that the next part of an entry releases, or null. */
+  private WorkMemory.@Nullable Reservation entryMemory;
 
   /** Completes when the state no longer has a part of an entry. */
   private CompletableFuture<Void> entryEnd = completedFuture(null);
@@ -166,7 +165,6 @@ public final class PartitionStateMachine implements ReplicatedStateMachine {
             view.getPartitionCount(),
             hashes,
             config.contentSizes(),
-            config.getMaxReviewBytes(),
             config.checkpointBytes() / PARTS_PER_CHECKPOINT_BUDGET);
     BuildCache cache = builds.createView(replica);
     return store
@@ -253,11 +251,8 @@ public final class PartitionStateMachine implements ReplicatedStateMachine {
     try {
       LogEntry entry = decodeEntry(payload);
       if (entry != null) {
-        if (releasePermit == null && readsHeldWrites(entry)) {
-          releasePermit = bulkLoad.bulkWrites.releases.acquireEntryPermit(releaseApplied);
-        }
-        if (releasePermit != null && !releasePermit.isDone()) {
-          return releasePermit;
+        if (entryMemory == null && readsHeldWrites(entry)) {
+          entryMemory = replica.workMemory.createReservation(WorkMemory.Kind.ENTRY);
         }
         getState().prefetchEntry(entry, entryPrefetch);
       }
@@ -265,7 +260,9 @@ public final class PartitionStateMachine implements ReplicatedStateMachine {
       store.stopReplica(failure);
       throw failure;
     }
-    return entryPrefetch.hasLoads() ? replica.loader.runEntryLoads(entryPrefetch) : null;
+    return entryPrefetch.hasLoads()
+        ? replica.loader.runEntryLoads(entryPrefetch, entryMemory)
+        : null;
   }
 
   @Override
@@ -281,6 +278,7 @@ public final class PartitionStateMachine implements ReplicatedStateMachine {
     }
     backlog.recordGrowth(getReleasableBytes() + getUnstoredPageBytes() - previousBytes);
     entryPrefetch.releaseItems();
+    releaseEntryMemory();
     caches.trimAll();
     updateEntryEnd();
     if (results == null) {
@@ -289,7 +287,6 @@ public final class PartitionStateMachine implements ReplicatedStateMachine {
     appliedCost += ENTRY_COST + payload.length / BYTES_PER_COST;
     decodedPayload = null;
     decodedEntry = null;
-    returnReleasePermit();
     replica.appliedIndex.advanceIndex(index);
     replica.inboxWaiters.completeWaiters();
     return results;
@@ -382,14 +379,13 @@ public final class PartitionStateMachine implements ReplicatedStateMachine {
     if (state != null) {
       state.store.detachCaches();
     }
-    returnReleasePermit();
+    releaseEntryMemory();
   }
 
-  private void returnReleasePermit() {
-    if (releasePermit != null) {
-      releasePermit = null;
-      releaseApplied.complete(null);
-      releaseApplied = new CompletableFuture<>();
+  private void releaseEntryMemory() {
+    if (entryMemory != null) {
+      entryMemory.release();
+      entryMemory = null;
     }
   }
 
@@ -441,12 +437,12 @@ public final class PartitionStateMachine implements ReplicatedStateMachine {
     checkpointingBytes = Math.max(0, releasableBytes - getReleasableBytes());
     CompletableFuture<Void> stateSteps = new CompletableFuture<>();
     runStateSteps(checkpoint, stateSteps);
-    return store
-        .runTask(
+    return new CheckpointWriter(loop, store, replica.workMemory)
+        .writeCheckpoint(
+            checkpoint,
             backlog.isPaused() || bulkLoad.bulkWrites.isPaused()
                 ? EventLoop.Priority.AWAITED_MAINTENANCE
-                : EventLoop.Priority.MAINTENANCE,
-            checkpoint::write)
+                : EventLoop.Priority.MAINTENANCE)
         .thenCompose(_ -> stateSteps)
         .thenApply(
             _ -> {

@@ -1,6 +1,7 @@
 package io.epochsync.cluster.data.replica;
 
-import io.epochsync.cluster.data.admission.LoadAdmission;
+import io.epochsync.cluster.api.CommandDeadline;
+import io.epochsync.cluster.data.admission.WorkMemory;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.consensus.runtime.Failures;
 import io.epochsync.consensus.runtime.Futures;
@@ -30,25 +31,24 @@ public final class StateLoader {
 
   private final EventLoop loop;
   private final StateCaches caches;
-  private final LoadAdmission admission;
+  private final WorkMemory memory;
   private final PartitionReplica replica;
   private final Map<LoadKey, CompletableFuture<Void>> runningLoads = new HashMap<>();
 
-  /** The running loads whose jobs are large for {@link LoadAdmission}. */
+  /** The running loads whose jobs are large for {@link WorkMemory}. */
   private final Set<LoadKey> largeLoads = new HashSet<>();
 
   /** For each running load, the operations that will pin its item. */
   private final Map<LoadKey, List<Prefetch>> waiters = new HashMap<>();
 
   /**
-   * An urgent operation does not wait for a background job that loads the same item, and an entry
-   * waits for no admission.
+   * An urgent operation does not wait for a background job that loads the same item, and a load
+   * without a reservation does not wait for one with it.
    */
   private record LoadKey(Object item, EventLoop.Priority priority, boolean needsAdmission) {}
 
-  StateLoader(
-      EventLoop loop, StateCaches caches, LoadAdmission admission, PartitionReplica replica) {
-    this.admission = admission;
+  StateLoader(EventLoop loop, StateCaches caches, WorkMemory memory, PartitionReplica replica) {
+    this.memory = memory;
     this.loop = loop;
     this.caches = caches;
     this.replica = replica;
@@ -65,12 +65,13 @@ public final class StateLoader {
 
   /** Runs {@code job}, which decodes about {@code byteCount} of patients' content on a worker. */
   public <T> CompletableFuture<T> readContent(long byteCount, Function<Store, T> job) {
-    return admission.runJob(
-        byteCount,
-        () -> {
-          caches.images().recordLoad(byteCount);
-          return replica.store.runJob(EventLoop.Priority.READ, job);
-        });
+    return readContent(EventLoop.Priority.READ, byteCount, job);
+  }
+
+  /** As the other form, with a {@code priority}. */
+  public <T> CompletableFuture<T> readContent(
+      EventLoop.Priority priority, long byteCount, Function<Store, T> job) {
+    return memory.runJob(byteCount, () -> replica.store.runJob(priority, job));
   }
 
   /** Returns the copy, which is valid in the task that completes the result. */
@@ -94,42 +95,48 @@ public final class StateLoader {
       }
     }
     CompletableFuture<T> loaded = new CompletableFuture<>();
-    LoadAdmission.Ticket ticket = admission.createTicket();
-    repeatAttempt(priority, prefetch, ticket, attempt, loaded);
+    WorkMemory.Reservation reservation = memory.createReservation(WorkMemory.Kind.LOAD);
+    repeatAttempt(priority, prefetch, reservation, attempt, loaded);
     return loaded
         .whenComplete(
             (_, _) -> {
               prefetch.releaseItems();
-              ticket.release();
+              reservation.release();
             })
         .thenCompose(continuation);
   }
 
   /**
    * Runs the loads that the next entry waits for. Even a long one must not wait for checkpoints.
+   * Only a release needs a {@code reservation}.
    */
-  CompletableFuture<Void> runEntryLoads(Prefetch prefetch) {
-    return runLoads(EventLoop.Priority.URGENT, EventLoop.Priority.URGENT, prefetch, null);
+  CompletableFuture<Void> runEntryLoads(
+      Prefetch prefetch, WorkMemory.@Nullable Reservation reservation) {
+    return runLoads(EventLoop.Priority.URGENT, EventLoop.Priority.URGENT, prefetch, reservation);
   }
 
   /**
-   * Runs the loads of {@code prefetch}, which pins their items. With a {@code ticket}, those of
-   * content wait for admission.
+   * Runs the loads of {@code prefetch}, which pins their items. With a {@code reservation}, those
+   * of content wait for admission.
    */
   private CompletableFuture<Void> runLoads(
       EventLoop.Priority priority,
       EventLoop.Priority longJobPriority,
       Prefetch prefetch,
-      LoadAdmission.@Nullable Ticket ticket) {
+      WorkMemory.@Nullable Reservation reservation) {
     List<CompletableFuture<Void>> awaited = new ArrayList<>();
     Map<Boolean, List<Prefetch.Load>> loads =
         prefetch.takeLoads().stream()
-            .collect(Collectors.partitioningBy(load -> ticket != null && load.isContent()));
+            .collect(Collectors.partitioningBy(load -> reservation != null && load.isContent()));
     loads.forEach(
         (needsAdmission, part) ->
             awaited.addAll(
                 startJobs(
-                    priority, longJobPriority, prefetch, part, needsAdmission ? ticket : null)));
+                    priority,
+                    longJobPriority,
+                    prefetch,
+                    part,
+                    needsAdmission ? reservation : null)));
     return CompletableFuture.allOf(awaited.toArray(CompletableFuture<?>[]::new));
   }
 
@@ -139,34 +146,35 @@ public final class StateLoader {
       EventLoop.Priority longJobPriority,
       Prefetch prefetch,
       List<Prefetch.Load> loads,
-      LoadAdmission.@Nullable Ticket ticket) {
+      WorkMemory.@Nullable Reservation reservation) {
     List<CompletableFuture<Void>> awaited = new ArrayList<>();
     List<Prefetch.Load> batch = new ArrayList<>();
     long batchBytes = 0;
     for (Prefetch.Load load : loads) {
       boolean isLong = load.byteCount() > MAX_JOB_BYTES;
-      LoadKey key = new LoadKey(load.key(), isLong ? longJobPriority : priority, ticket != null);
+      LoadKey key =
+          new LoadKey(load.key(), isLong ? longJobPriority : priority, reservation != null);
       waiters.computeIfAbsent(key, _ -> new ArrayList<>(1)).add(prefetch);
       CompletableFuture<Void> running = runningLoads.get(key);
       if (running != null) {
         awaited.add(running);
-        if (ticket != null && largeLoads.contains(key)) {
-          ticket.joinLargeJob(running);
+        if (reservation != null && largeLoads.contains(key)) {
+          reservation.joinLargeJob(running);
         }
       } else if (isLong) {
-        awaited.add(startJob(longJobPriority, List.of(load), ticket));
+        awaited.add(startJob(longJobPriority, List.of(load), reservation));
       } else {
         batch.add(load);
         batchBytes += load.byteCount();
         if (batch.size() == MAX_JOB_LOADS || batchBytes > MAX_JOB_BYTES) {
-          awaited.add(startJob(priority, List.copyOf(batch), ticket));
+          awaited.add(startJob(priority, List.copyOf(batch), reservation));
           batch.clear();
           batchBytes = 0;
         }
       }
     }
     if (!batch.isEmpty()) {
-      awaited.add(startJob(priority, batch, ticket));
+      awaited.add(startJob(priority, batch, reservation));
     }
     return awaited;
   }
@@ -174,7 +182,7 @@ public final class StateLoader {
   private <T> void repeatAttempt(
       EventLoop.Priority priority,
       Prefetch prefetch,
-      LoadAdmission.Ticket ticket,
+      WorkMemory.Reservation reservation,
       Function<Prefetch, @Nullable T> attempt,
       CompletableFuture<T> result) {
     // A long job must not occupy one of the few threads that short ones need.
@@ -184,12 +192,12 @@ public final class StateLoader {
             : EventLoop.Priority.AWAITED_MAINTENANCE;
     Futures.onComplete(
         loop,
-        runLoads(priority, longJobPriority, prefetch, ticket)
+        runLoads(priority, longJobPriority, prefetch, reservation)
             .thenCompose(_ -> replica.getStateMachine().awaitWholeEntry())
             .thenApply(_ -> Optional.ofNullable(attempt.apply(prefetch))),
         value -> {
           if (prefetch.hasLoads()) {
-            repeatAttempt(priority, prefetch, ticket, attempt, result);
+            repeatAttempt(priority, prefetch, reservation, attempt, result);
           } else {
             result.complete(value.orElseThrow());
           }
@@ -200,17 +208,17 @@ public final class StateLoader {
   private CompletableFuture<Void> startJob(
       EventLoop.Priority priority,
       List<Prefetch.Load> loads,
-      LoadAdmission.@Nullable Ticket ticket) {
+      WorkMemory.@Nullable Reservation reservation) {
     List<LoadKey> keys =
-        loads.stream().map(load -> new LoadKey(load.key(), priority, ticket != null)).toList();
+        loads.stream().map(load -> new LoadKey(load.key(), priority, reservation != null)).toList();
     CompletableFuture<Void> completion = new CompletableFuture<>();
     keys.forEach(key -> runningLoads.put(key, completion));
 
-    if (ticket == null) {
+    if (reservation == null) {
       runJob(priority, loads, keys, completion);
     } else {
       boolean isLarge =
-          ticket.submitJob(
+          reservation.submitJob(
               loads.stream().mapToLong(Prefetch.Load::byteCount).sum(),
               () -> {
                 runJob(priority, loads, keys, completion);
@@ -228,12 +236,16 @@ public final class StateLoader {
       List<Prefetch.Load> loads,
       List<LoadKey> keys,
       CompletableFuture<Void> completion) {
-    loads.forEach(load -> caches.images().recordLoad(load.byteCount()));
-    CompletableFuture<List<Prefetch.Installation>> job =
-        replica.getStateMachine().isInstalling()
-            ? Failures.createUnavailable("the replica is installing a snapshot")
-            : replica.store.runJob(
-                priority, store -> loads.stream().map(load -> load.job().apply(store)).toList());
+    CompletableFuture<List<Prefetch.Installation>> job;
+    if (replica.getStateMachine().isInstalling()) {
+      job = Failures.createUnavailable("the replica is installing a snapshot");
+    } else if (keys.stream().allMatch(this::isCanceled)) {
+      job = CompletableFuture.failedFuture(CommandDeadline.createFailure());
+    } else {
+      job =
+          replica.store.runJob(
+              priority, store -> loads.stream().map(load -> load.job().apply(store)).toList());
+    }
     Futures.onComplete(
         loop,
         job,
@@ -249,6 +261,10 @@ public final class StateLoader {
           keys.forEach(this::finishLoad);
           completion.completeExceptionally(failure);
         });
+  }
+
+  private boolean isCanceled(LoadKey key) {
+    return Objects.requireNonNull(waiters.get(key)).stream().allMatch(Prefetch::isCanceled);
   }
 
   private List<Prefetch> finishLoad(LoadKey key) {

@@ -78,17 +78,26 @@ public final class StoreJobs {
 
   /** As the other form, with a {@code priority} whose threads may block. */
   CompletableFuture<Void> runTask(EventLoop.Priority priority, Consumer<Store> task) {
-    return runJob(
+    return runStep(
             priority,
             target -> {
-              try {
-                task.accept(target);
-              } catch (MissingRowException e) {
-                throw new CorruptStoreException(String.valueOf(e.getMessage()), e);
-              }
+              task.accept(target);
               return true;
             })
         .thenAccept(_ -> {});
+  }
+
+  /** As {@link #runTask}, for a {@code step} with a result. */
+  <T> CompletableFuture<T> runStep(EventLoop.Priority priority, Function<Store, T> step) {
+    return runJob(
+        priority,
+        target -> {
+          try {
+            return step.apply(target);
+          } catch (MissingRowException e) {
+            throw new CorruptStoreException(String.valueOf(e.getMessage()), e);
+          }
+        });
   }
 
   /** Completes when the jobs that are running now have ended, and their results have been used. */
