@@ -15,6 +15,7 @@ import io.epochsync.simulation.cluster.ClusterShape;
 import io.epochsync.simulation.cluster.SimulatedCluster;
 import io.epochsync.simulation.cluster.SimulatedNode;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -62,6 +63,18 @@ final class LargeReleaseTest {
   }
 
   @Test
+  void leaderSendsNoPartOfAReleaseToAMirror() {
+    scenario.leader.getMachine().getLoop().setJobsSuspended(EventLoop.Priority.MAINTENANCE, true);
+    var _ = startRelease();
+    scenario.scheduler.runFor(2_000);
+
+    assertThat(getReplica(scenario.leader).getState().store.isIncomplete()).isTrue();
+    Partition state = getReplica(follower).getState();
+    assertThat(state.findCopy("north", "patient").getVersion()).isEqualTo(WRITE_COUNT);
+    assertThat(state.findCopy("south", "patient").getVersion()).isZero();
+  }
+
+  @Test
   void followerContinuesAReleaseAfterARestart() {
     releaseWithStalledFollower();
     var checkpoint = getReplica(follower).getStateMachine().makeDurable();
@@ -83,21 +96,23 @@ final class LargeReleaseTest {
 
   private void releaseWithStalledFollower() {
     setCheckpointsSuspended(true);
-    var release = new HeldWriteService.Release(keys, null, false, null, false);
-    HeldWriteService.ReleaseResult result =
-        scenario.awaitResult(
-            scenario.cluster.callNode(
-                scenario.leader,
-                process ->
-                    process
-                        .getHeldWriteService()
-                        .releaseHeldWrites(AdminCall.of("admin"), "patient", release, null)));
+    HeldWriteService.ReleaseResult result = scenario.awaitResult(startRelease());
     assertThat(result).isInstanceOf(HeldWriteService.ReleaseResult.Released.class);
     scenario.scheduler.runFor(1_000);
     Partition state = getReplica(follower).getState();
     assertThat(state.store.isIncomplete()).isTrue();
     assertThat(state.getBufferedBytes() + state.getSegments().getMemoryBytes())
         .isLessThan(HEAP_BYTES / 4);
+  }
+
+  private CompletableFuture<HeldWriteService.ReleaseResult> startRelease() {
+    var release = new HeldWriteService.Release(keys, null, false, null, false);
+    return scenario.cluster.callNode(
+        scenario.leader,
+        process ->
+            process
+                .getHeldWriteService()
+                .releaseHeldWrites(AdminCall.of("admin"), "patient", release, null));
   }
 
   private void setCheckpointsSuspended(boolean isSuspended) {

@@ -50,6 +50,7 @@ public final class OutboxShipper {
   private final LeaderCaller router;
   private final AdmissionQueue largeBatches;
   private final StoreJobs store;
+  private final PartitionStateMachine stateMachine;
   private final CommandQueue commands;
   private final PartitionTable<Link> links = new PartitionTable<>();
   private final long maxUntrimmedBytes;
@@ -105,12 +106,13 @@ public final class OutboxShipper {
       ClusterView view,
       LeaderCaller router,
       AdmissionQueue largeBatches,
-      StoreJobs store,
+      PartitionReplica replica,
       CommandQueue commands) {
     this.loop = loop;
     this.router = router;
     this.largeBatches = largeBatches;
-    this.store = store;
+    store = replica.store;
+    stateMachine = replica.getStateMachine();
     this.commands = commands;
     retrier =
         new Retrier(
@@ -184,6 +186,11 @@ public final class OutboxShipper {
   }
 
   private void deliverBatch(Link link) {
+    // The readers of a mirror must not get the first parts of a release before those of its home.
+    if (stateMachine.getState().store.isIncomplete()) {
+      Futures.onComplete(loop, stateMachine.awaitWholeEntry(), _ -> deliverBatch(link), _ -> {});
+      return;
+    }
     link.isScheduled = false;
     if (closure != null || !link.maySend()) {
       return;

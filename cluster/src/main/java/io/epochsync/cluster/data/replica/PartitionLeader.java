@@ -91,7 +91,7 @@ public final class PartitionLeader {
             callKeys,
             replica);
     pushes = new RunningPushes(loop, this::executePush);
-    shipper = new OutboxShipper(loop, view, router, outboxBatches, replica.store, commands);
+    shipper = new OutboxShipper(loop, view, router, outboxBatches, replica, commands);
     sequences = new SequenceCheck(loop, view, router, replica, shipper);
     leases = new LeaseGrantor(loop, rpc, config, replicas, replica);
     fences = new FenceTracker(loop, router, replica.partition, replica.getState(), leases);
