@@ -64,8 +64,10 @@ final class LargeReleaseTest {
 
   @Test
   void leaderSendsNoPartOfAReleaseToAMirror() {
-    scenario.leader.getMachine().getLoop().setJobsSuspended(EventLoop.Priority.MAINTENANCE, true);
     var _ = startRelease();
+    scenario.scheduler.runUntil(
+        "the first part", 5_000, () -> getReplica(scenario.leader).getState().store.isIncomplete());
+    scenario.leader.getMachine().getLoop().setJobsSuspended(EventLoop.Priority.MAINTENANCE, true);
     scenario.scheduler.runFor(2_000);
 
     assertThat(getReplica(scenario.leader).getState().store.isIncomplete()).isTrue();

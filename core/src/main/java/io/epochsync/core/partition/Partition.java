@@ -1,7 +1,6 @@
 package io.epochsync.core.partition;
 
 import io.epochsync.core.access.AccessOperation;
-import io.epochsync.core.audit.AuditEvent;
 import io.epochsync.core.audit.AuditLog;
 import io.epochsync.core.command.Command;
 import io.epochsync.core.command.CommandResult;
@@ -577,44 +576,6 @@ public final class Partition {
                 message -> messageApplier.apply(message, purges, timeMillis)));
   }
 
-  private CommandResult applyOnce(Command.RunOnce once, long timeMillis) {
-    CallLedger calls = directory.getCallLedger();
-    CallLedger.Call call =
-        calls.recordCall(once.id(), once.fingerprint(), null, once.retentionMillis());
-    if (call.value() == null && call.fingerprint() == once.fingerprint()) {
-      long value = applySetting(once.setting(), timeMillis) ? 1 : 0;
-      call = calls.recordCall(once.id(), once.fingerprint(), value, once.retentionMillis());
-    }
-    return new CommandResult.CallRecorded(call.fingerprint(), call.value());
-  }
-
-  /** Returns false if {@code setting} is known to have changed nothing. */
-  private boolean applySetting(Command.Setting setting, long timeMillis) {
-    switch (setting) {
-      case Command.SetExport export -> {
-        exportLog.setEnabled(export.isEnabled());
-        changes.markDirty(getOrCreateTeam(TeamRef.getUnassigned(config.partition()).name()));
-      }
-      case Command.ReportBackups backup -> {
-        for (BackupCatalog.Report report :
-            featureLevel < FeatureLevel.ATOMIC_CALLS
-                ? List.of(backup.report())
-                : backups.resolveTargets(backup.report(), timeMillis)) {
-          if (backups.putReport(report)) {
-            exportLog.append(new ExportEvent.BackupReport(report));
-          }
-        }
-      }
-      case Command.SetLateNotes(String team, boolean isEnabled, String actor) -> {
-        if (!getOrCreateTeam(team).setAcceptsLateNotes(isEnabled)) {
-          return false;
-        }
-        auditLog.append(AuditEvent.ofLateNoteSetting(actor, team, isEnabled, timeMillis));
-      }
-    }
-    return true;
-  }
-
   private CommandResult applyCommand(Command command, long timeMillis) {
     switch (command) {
       case Command.Push push -> {
@@ -706,9 +667,9 @@ public final class Partition {
                       getOrCreateTeam(sync.team())
                           .recordSync(sync, featureLevel)
                           .forEach(exportLog::onStoreChanged));
-      case Command.Setting setting -> applySetting(setting, timeMillis);
+      case Command.Setting setting -> new SettingApplier(this).applySetting(setting, timeMillis);
       case Command.RunOnce once -> {
-        return applyOnce(once, timeMillis);
+        return new SettingApplier(this).applyOnce(once, timeMillis);
       }
       case Command.Restore restore -> restoreApplier.applyItems(restore.items(), timeMillis);
       case Command.TruncateExport truncate -> exportLog.truncate(truncate.offset());

@@ -41,8 +41,9 @@ final class ReleaseChecker {
     writes = checkers.writes();
     model = new ReleaseModel(writes, release.patient(), Long.MAX_VALUE);
     for (ReviewStep step : steps) {
-      if (step instanceof ReviewStep.Release released && released.isCopy()) {
-        copiedKeys.add(released.key());
+      if ((step instanceof ReviewStep.Release released && released.isCopy())
+          || (step instanceof ReviewStep.ReleaseStored stored && stored.isCopy())) {
+        copiedKeys.add(step.key());
       }
     }
     IntStream.range(0, keyOutcomes.size())
