@@ -99,7 +99,8 @@ final class HeldListingTest {
     holdWrite(patient);
 
     int checkedCount = 0;
-    for (int delayMillis = 0; delayMillis < 40; delayMillis++) {
+    // If the directory needs the blocked link, the two assignments must end first, in about 40 ms.
+    for (int delayMillis = 0; delayMillis < 56; delayMillis++) {
       var assignments =
           administrator
               .assignPatient(patient, List.of("south"))

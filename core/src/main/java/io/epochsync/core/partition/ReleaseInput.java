@@ -122,7 +122,7 @@ final class ReleaseInput {
   }
 
   /** Returns the records that {@code held} writes, or that it needs to be unchanged. */
-  private static List<String> listRecords(HeldMutation held) {
+  static List<String> listRecords(HeldMutation held) {
     return Stream.concat(
             held.operations().listRecords().stream(), listUnwrittenRecords(held).stream())
         .toList();

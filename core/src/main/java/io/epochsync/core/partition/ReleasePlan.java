@@ -82,7 +82,7 @@ public final class ReleasePlan {
       total = total.addGrowth(planner.planRange(input.loadRange(index)));
     }
     growth = total;
-    steps = planner.getSteps();
+    steps = planner.finishSteps();
   }
 
   /** Plans the groups of those {@code keys} that are held. It can miss. */

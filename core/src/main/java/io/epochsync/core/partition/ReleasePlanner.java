@@ -68,13 +68,33 @@ final class ReleasePlanner {
     input.writes.forEach(this::addStep);
   }
 
-  List<ReleasePlan.Step> getSteps() {
+  /** Call it after the last range. */
+  List<ReleasePlan.Step> finishSteps() {
+    if (input.getRangeCount() > 1) {
+      steps.forEach(ReleasePlanner::sortFindings);
+    }
     return steps;
   }
 
   RecordDraft.Growth planRange(ReleaseInput.Range range) {
     range.writeIndexes.forEach(index -> planWrite(index, range));
     return range.draft.measureGrowth();
+  }
+
+  /** Restores the order of the write's operations, in which one range has them. */
+  private static void sortFindings(ReleasePlan.Step step) {
+    Map<String, Integer> positions = new HashMap<>();
+    ReleaseInput.listRecords(step.held())
+        .forEach(record -> positions.putIfAbsent(record, positions.size()));
+    Comparator<String> recordOrder = Comparator.comparing(positions::get);
+    step.conflicts()
+        .sort(
+            Comparator.comparing(
+                ConflictFinder.Finding::conflict,
+                Comparator.comparing((MutationResult.Conflict conflict) -> conflict.rule() == null)
+                    .thenComparing(MutationResult.Conflict::record, recordOrder)));
+    step.overwrites().sort(Comparator.comparing(MutationResult.Conflict::record, recordOrder));
+    step.changedRecords().sort(recordOrder);
   }
 
   private void addStep(HeldMutation held) {
@@ -112,6 +132,7 @@ final class ReleasePlanner {
     List<Basis.Source> sources = resolveSources(basis, index);
     SeenVersions seen = createSeenVersions(held, sources, basis.policies(), authorHash);
 
+    // Violations come first, because refusals and tablets get only the first conflicts.
     List<ConflictFinder.Finding> conflicts =
         new ArrayList<>(range.draft.findViolations(selectGuards(held, range), operations));
     conflicts.addAll(findConflicts(range, operations, seen));
@@ -131,8 +152,6 @@ final class ReleasePlanner {
       overwrites = overwrites.stream().map(MutationResult.Conflict::omitField).distinct().toList();
     }
     step.conflicts().addAll(conflicts);
-    // Violations come first, because refusals and tablets get only the first conflicts.
-    step.conflicts().sort(Comparator.comparing(finding -> finding.conflict().rule() == null));
     step.overwrites().addAll(overwrites);
     addChangedRecords(step, operations.listRecords());
     addChangedRecords(step, unwrittenRecords);

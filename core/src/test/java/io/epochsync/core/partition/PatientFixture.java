@@ -24,7 +24,6 @@ import io.epochsync.protocol.Operation;
 import io.epochsync.protocol.Operations;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -149,8 +148,8 @@ abstract class PatientFixture {
                 List.of(
                     plan.readOperations(step),
                     step.recreations(),
-                    Set.copyOf(step.conflicts()),
-                    Set.copyOf(step.overwrites())))
+                    step.conflicts(),
+                    step.overwrites()))
         .toList();
   }
 
