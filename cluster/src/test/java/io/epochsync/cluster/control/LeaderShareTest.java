@@ -28,7 +28,7 @@ final class LeaderShareTest {
   }
 
   @Test
-  void leadersFollowTheSpeedsAndReturnWhenOtherNodesBecomeSlower() {
+  void leadersFollowTheSpeedsAndReturnAfterTheStorm() {
     List<TestNode> first = List.of(cluster.getNode(1), cluster.getNode(5), cluster.getNode(6));
     first.forEach(node -> setSpeed(node, 0.6));
     cluster.runFor(7_000);
@@ -38,6 +38,11 @@ final class LeaderShareTest {
     first.forEach(node -> setSpeed(node, 1));
     second.forEach(node -> setSpeed(node, 0.6));
     cluster.runFor(20_000);
+    assertThat(first).allMatch(node -> countLeaders(node) <= 4);
+    assertThat(second).allMatch(node -> countLeaders(node) <= 4);
+
+    cluster.getNodes().forEach(node -> node.setBulkLoad(false));
+    cluster.runFor(15_000);
     assertShares(second);
     assertThat(cluster.getNodes()).noneMatch(node -> node.getView().isSlow(node.getId()));
     assertThat(cluster.getStatus().nodes())

@@ -118,7 +118,7 @@ final class Balancer {
             .map(detector::getReport)
             .toList();
     bulkPeriod.recordReports(reports);
-    if (speeds.recordReports(reports)) {
+    if (speeds.recordReports(reports, bulkPeriod.hasClusterBacklog())) {
       nextTransferRound = round;
     }
     hints.setSlowNodes(speeds.listSlowNodes());

@@ -99,7 +99,7 @@ final class NodeSpeeds implements LeaderCapacity {
    * Call it once per round, with the latest reports of the active nodes that are up. Returns
    * whether a speed has fallen.
    */
-  boolean recordReports(List<NodeReport> reports) {
+  boolean recordReports(List<NodeReport> reports, boolean hasClusterBacklog) {
     round++;
     NodeComparison comparison = new NodeComparison(reports);
     medianPressurePermille = comparison.getMedianPressurePermille();
@@ -109,7 +109,7 @@ final class NodeSpeeds implements LeaderCapacity {
                 report ->
                     nodes
                         .computeIfAbsent(report.descriptor().id(), _ -> new TrackedNode(report))
-                        .recordReport(report, comparison))
+                        .recordReport(report, comparison, hasClusterBacklog))
             .toList();
     double minSpeed =
         round >= nextSlowRound && listSlowNodes().size() < Math.max(1, reports.size() / 3)
@@ -161,7 +161,8 @@ final class NodeSpeeds implements LeaderCapacity {
 
     /** A report counts once, although a late successor leaves it the latest for several rounds. */
     @SuppressWarnings("ReferenceEquality")
-    TrackedNode recordReport(NodeReport latest, NodeComparison comparison) {
+    TrackedNode recordReport(
+        NodeReport latest, NodeComparison comparison, boolean hasClusterBacklog) {
       if (latest != report) {
         report = latest;
         int permille = latest.pressure().cpu().pressurePermille();
@@ -170,7 +171,8 @@ final class NodeSpeeds implements LeaderCapacity {
         estimates.forEach(
             (signal, estimate) ->
                 estimate.recordSample(
-                    comparison.compareNode(latest, signal, estimate.getFraction())));
+                    comparison.compareNode(latest, signal, estimate.getFraction()),
+                    hasClusterBacklog));
       }
       return this;
     }

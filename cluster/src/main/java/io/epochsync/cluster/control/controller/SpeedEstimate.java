@@ -22,6 +22,9 @@ final class SpeedEstimate {
   /** A sample of this speed supports a rise from any speed. */
   private static final double RECOVERED_SPEED = 0.9;
 
+  /** In a storm, a node looks faster merely because it has fewer leaders than the others. */
+  private static final double BACKLOG_RISE_WEIGHT = 0.125;
+
   /** A fall within this many recovery times of a rise is a relapse, which doubles that time. */
   private static final int RELAPSE_WINDOW_FACTOR = 4;
 
@@ -35,7 +38,7 @@ final class SpeedEstimate {
 
   private NodeSpeed speed;
   private double deficit;
-  private int recoveryScore;
+  private double recoveryScore;
   private int recoveryReports;
   private int remainingRelapseReports;
 
@@ -63,7 +66,7 @@ final class SpeedEstimate {
   }
 
   /** Raises the speed if that is due. A fall waits for {@link #lowerSpeed}. */
-  void recordSample(Sample sample) {
+  void recordSample(Sample sample, boolean hasClusterBacklog) {
     if (deficit == 0 && recoveryScore == 0) {
       samples.clear();
     } else if (samples.size() == MAX_SAMPLE_COUNT) {
@@ -81,7 +84,8 @@ final class SpeedEstimate {
                 >= Math.min(
                     RECOVERED_SPEED,
                     Math.max(NodeSpeeds.MIN_SPEED, getFraction()) / TOLERATED_RATIO);
-    recoveryScore = Math.max(0, recoveryScore + (supportsRise ? 1 : -2));
+    double riseWeight = hasClusterBacklog ? BACKLOG_RISE_WEIGHT : 1;
+    recoveryScore = Math.max(0, recoveryScore + (supportsRise ? riseWeight : -2));
     if (recoveryScore >= recoveryReports) {
       Sample median = findMedian();
       setSpeed(Math.max(NodeSpeeds.MIN_SPEED, median.speed()), median.reason());
