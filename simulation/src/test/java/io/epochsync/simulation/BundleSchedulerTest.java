@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochsync.cluster.api.SyncService;
 import io.epochsync.cluster.data.replica.PartitionReplica;
 import io.epochsync.consensus.RaftReplica;
+import io.epochsync.consensus.runtime.EventLoop;
+import io.epochsync.core.model.Author;
 import io.epochsync.core.patient.ContentSizes;
 import io.epochsync.core.store.Table;
 import io.epochsync.core.team.StoredBundles;
@@ -128,6 +130,35 @@ final class BundleSchedulerTest {
 
     scenario.scheduler.runFor(20_000);
     assertThat(isOutdated(scenario.leader)).isFalse();
+  }
+
+  @Test
+  void waitingResyncsMoveOnlyToTheSuccessor() {
+    IntStream.range(PATIENT_COUNT, 500)
+        .forEach(index -> scenario.importPatient("p" + index, "north"));
+    writeRounds(40);
+    scenario.scheduler.runFor(65_000);
+    scenario.leader.getMachine().getLoop().setJobsSuspended(EventLoop.Priority.BULK_READ, true);
+    successor.killProcess();
+    List<DirectReader> readers =
+        IntStream.range(0, 5)
+            .mapToObj(index -> new Author(Scenario.NURSE.user(), "tablet" + index))
+            .map(author -> new DirectReader(scenario.cluster, author, "north"))
+            .toList();
+    readers.forEach(
+        reader ->
+            reader.startPull(
+                scenario.leader, Limits.MIN_PAGE_BYTES, SyncService.PageEncoding.BINARY, false));
+    scenario.scheduler.runFor(2_000);
+    successor.startProcess();
+    scenario.scheduler.runFor(3_500);
+    scenario.leader.getMachine().getLoop().setJobsSuspended(EventLoop.Priority.BULK_READ, false);
+    scenario.scheduler.runFor(1_000);
+
+    for (DirectReader reader : readers) {
+      scenario.pullEvents(reader, scenario.leader);
+      assertThat(reader.getLastRefusal().getReplicas()).startsWith(successor.getClientUrl());
+    }
   }
 
   static int countBundles(PartitionReplica replica) {

@@ -280,9 +280,13 @@ public final class ReaderBalancer {
   }
 
   private List<TeamReaders> listMovableTeams(ReaderBacklog backlog, int partition, int follower) {
+    // Only the leader and its successor keep their bundles current.
+    boolean keepsBundles = view.getReplicaNodes(partition).indexOf(follower) <= 1;
     Map<String, List<ReaderBacklog.Entry>> entriesByTeam = new TreeMap<>();
     for (ReaderBacklog.Entry entry : backlog.getEntries()) {
-      if (entry.session.replica.partition == partition && isMovable(entry)) {
+      if (entry.session.replica.partition == partition
+          && isMovable(entry)
+          && (keepsBundles || !backlog.isOfResyncs() || !hasBundles(entry.session))) {
         entriesByTeam
             .computeIfAbsent(entry.session.readerKey.team, _ -> new ArrayList<>())
             .add(entry);
@@ -307,6 +311,11 @@ public final class ReaderBalancer {
         .sorted(
             Comparator.comparing(TeamReaders::affinity).thenComparingLong(team -> -team.workMicros))
         .toList();
+  }
+
+  private static boolean hasBundles(PullSession session) {
+    Team team = session.replica.getState().findTeam(session.readerKey.team);
+    return team != null && team.getBundles().hasFinishedPass();
   }
 
   private Affinity findAffinity(PartitionReplica replica, String teamName, int follower) {

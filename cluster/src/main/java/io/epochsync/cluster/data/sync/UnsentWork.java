@@ -11,6 +11,9 @@ import java.util.concurrent.CompletableFuture;
  * changes and gains. Owned by the event loop.
  */
 final class UnsentWork {
+  /** Sending a state, which both kinds need, takes about this part of the time of a built one. */
+  private static final int STORED_STATES_PER_BUILT_STATE = 4;
+
   private final ReaderBacklog.Entry changes;
   private final ReaderBacklog.Entry states;
 
@@ -55,11 +58,14 @@ final class UnsentWork {
     states.recordPage(0);
   }
 
-  /** A scan of stored bundles does not count, because another replica may have to build them. */
+  /** Returns the number of built states that would take as long. */
   private long estimateUnsentStates(Team team, Cursor cursor) {
-    return team.getBundles().hasBundlesFor(cursor.offset())
-        ? 1
-        : Math.max(1, team.getPatientCount() - sentStateCount);
+    long stateCount = team.getPatientCount() - sentStateCount;
+    return Math.max(
+        1,
+        team.getBundles().hasBundlesFor(cursor.offset())
+            ? stateCount / STORED_STATES_PER_BUILT_STATE
+            : stateCount);
   }
 
   /** Returns the changes and gains after {@code position}, or 0 during a resync. */
