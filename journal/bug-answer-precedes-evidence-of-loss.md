@@ -8,8 +8,11 @@ Only a comparison with the old home proves the loss. The report could commit bef
 **Fix.** A delivery ends before a report without an operation, a message about a patient or a copy that does not exist, or a mirrored change that does not have the next version. The message stays in its outbox.
 The sender retries with a backoff, and logs a lasting failure.
 
-**What remains.** A handoff to a mirror that has lost changes still fails the version check of `PatientCopy.takeOver`. A report of a lost operation can count for a later one on the same target, until the cluster closes.
+A handoff to a mirror with another version failed the check of `PatientCopy.takeOver` in the same way. The mirror now refuses the last chunk, and the sender retries with a backoff.
+A check of the announcement would not do, because a former home that has lost the move can send a change after it.
 
-**Tests.** `LostHistoryTest.answerThatPrecedesTheEvidenceOfALossStopsNoReplica` and `LostStateDeliveryTest`
+**What remains.** A report of a lost operation can count for a later one on the same target, until the cluster closes.
+
+**Tests.** `LostHistoryTest.answerThatPrecedesTheEvidenceOfALossStopsNoReplica`, `LostStateDeliveryTest` and `HandoffTest.mirrorWithAnotherVersionRefusesTheLastChunk`
 
 **Cost.** A second lookup for each of these messages. That was not measured.

@@ -56,6 +56,7 @@ async function createScenario(context) {
   await tablet.sync();
   return {
     patient,
+    team,
     bytes,
     tablet,
     hooks,
@@ -66,6 +67,11 @@ async function createScenario(context) {
       await cluster.addMember('other', 'stranger');
       await cluster.assignPatient(encodeURIComponent(patient), ['other']);
     },
+    revokeMembership: () =>
+      cluster.sendRequest(
+        'DELETE',
+        `/v1/admin/teams/${encodeURIComponent(team)}/members/${encodeURIComponent(user)}`,
+      ),
     download: async () => {
       const colleague = await openDevice('colleague');
       await colleague.sync();
@@ -80,6 +86,17 @@ function failUploadsAfter(count) {
     method === 'PUT' && count-- <= 0
       ? Response.json({ code: 'unavailable' }, { status: 503 })
       : undefined;
+}
+
+/** Returns a version that `patient` has not reached, so a write with that base is held as `base_lost`. */
+async function createLostVersion(client, patient) {
+  return { ...(await client.getPatient(patient)).version, number: 1000 };
+}
+
+function runWithoutFileStore(action) {
+  const [files, unmounted] = ['files', 'unmounted'].map((name) => join(cluster.directory, name));
+  renameSync(files, unmounted);
+  return action().finally(() => renameSync(unmounted, files));
 }
 
 async function listFailures(client) {
@@ -232,6 +249,116 @@ for (const state of ['queued', 'held', 'discarded', 'dismissed']) {
   }
 }
 
+for (const successor of ['copy', 'applied replacement', 'held replacement']) {
+  it(`uploads the photo of a purged write for its ${successor}`, async (context) => {
+    const { patient, bytes, tablet, hooks, edit, openDevice } = await createScenario(context);
+    const path = `/v1/admin/patients/${encodeURIComponent(patient)}`;
+    const key = await tablet.write({
+      ...edit,
+      baseVersion: await createLostVersion(tablet, patient),
+    });
+    hooks.fetch = failUploadsAfter(0);
+    await tablet.sync();
+    let query = '';
+    if (successor === 'copy') {
+      await cluster.sendRequest('POST', `${path}/held/${key}/copy`);
+    } else {
+      const [{ operations }] = await tablet.listWrites();
+      const isHeld = successor === 'held replacement';
+      const newKey = await tablet.replaceWrite(key, {
+        ...createEdit(patient, 'photo', Object.fromEntries(operations[0].set)),
+        ...(isHeld && { baseVersion: await createLostVersion(tablet, patient) }),
+      });
+      query = isHeld ? `?key=${newKey}` : '';
+    }
+    await tablet.sync();
+    await cluster.sendRequest('POST', '/v1/admin/purges', { scope: 'write', patient, key });
+    await tablet.sync();
+    await tablet.close();
+
+    hooks.fetch = undefined;
+    const restarted = await openDevice('tablet');
+    await restarted.sync();
+
+    assert.deepEqual(await restarted.listUploads(), []);
+    const response = await fetch(`${cluster.adminUrl}${path}/attachments/photo/chunks/0${query}`, {
+      headers: { Authorization: `Bearer ${cluster.createAdminToken()}` },
+    });
+    assert.equal(response.status, 200);
+    assert.deepEqual(new Uint8Array(await response.arrayBuffer()), bytes.subarray(0, CHUNK_BYTES));
+  });
+}
+
+it('erases the bytes of a purged write behind other uploads while the file store is down', async (context) => {
+  const { patient, tablet, edit, isOnDisk } = await createScenario(context);
+  const attachment = { mediaType: 'image/png', bytes: new Uint8Array(7) };
+  await tablet.write({
+    patient,
+    attachments: ['a', 'b', 'c', 'd', 'e', 'f', 'g'].map((record) => ({ ...attachment, record })),
+  });
+  const key = await tablet.write({
+    ...edit,
+    baseVersion: await createLostVersion(tablet, patient),
+  });
+
+  await runWithoutFileStore(async () => {
+    await tablet.sync();
+    await tablet.withdrawWrite(patient, key);
+    await cluster.sendRequest('POST', '/v1/admin/purges', { scope: 'write', patient, key });
+    await tablet.sync();
+  });
+
+  assert.equal((await tablet.listUploads()).length, 7);
+  assert.equal(isOnDisk(), false);
+});
+
+for (const loss of ['patient', 'team']) {
+  it(`confirms the purges of other patients while the upload of a lost ${loss} fails`, async (context) => {
+    const { patient, team, tablet, hooks, edit, reassignPatient, revokeMembership, isOnDisk } =
+      await createScenario(context);
+    const other = `other-${loss}`;
+    await cluster.importPatients([{ patient: other, teams: [team], records: [] }]);
+    await tablet.write(edit);
+    hooks.fetch = failUploadsAfter(0);
+    await tablet.sync();
+    const { purge } = await cluster.purgeData(other);
+    await (loss === 'patient' ? reassignPatient() : revokeMembership());
+    const countPendingDevices = async (path) => {
+      await tablet.sync();
+      return (await cluster.sendRequest('GET', `/v1/admin/${path}`)).pendingDevices.length;
+    };
+    const patientPath = `patients/${encodeURIComponent(patient)}/pending-devices`;
+
+    await waitUntil(async () => assert.equal(await countPendingDevices(`purges/${purge}`), 0));
+
+    assert.equal(await countPendingDevices(patientPath), 1);
+    hooks.fetch = undefined;
+    await waitUntil(async () => assert.equal(await countPendingDevices(patientPath), 0));
+    assert.equal(isOnDisk(), false);
+  });
+}
+
+for (const removal of ['record purge', 'patient purge', 'reassignment', 'revoke']) {
+  it(`leaves no byte of an uploaded and deleted photo in its files after a ${removal}`, async (context) => {
+    const { patient, tablet, edit, reassignPatient, revokeMembership, isOnDisk } =
+      await createScenario(context);
+    await tablet.write(edit);
+    await tablet.sync();
+    await tablet.write({ patient, operations: [{ op: 'delete', record: 'photo' }] });
+    await tablet.sync();
+
+    await {
+      'record purge': () => cluster.purgeData(patient, ['photo']),
+      'patient purge': () => cluster.purgeData(patient),
+      reassignment: reassignPatient,
+      revoke: revokeMembership,
+    }[removal]();
+    await tablet.sync();
+
+    assert.equal(isOnDisk(), false);
+  });
+}
+
 it('returns no download that a purge has overtaken', async (context) => {
   const { patient, tablet, hooks, edit } = await createScenario(context);
   await tablet.write(edit);
@@ -378,9 +505,7 @@ it('pushes a note and syncs while a following client uploads, without repeating 
 it('syncs records while the file store is down', async (context) => {
   const { bytes, tablet, edit, download } = await createScenario(context);
   await tablet.write(edit);
-  const [files, unmounted] = ['files', 'unmounted'].map((name) => join(cluster.directory, name));
-  renameSync(files, unmounted);
-  await tablet.sync().finally(() => renameSync(unmounted, files));
+  await runWithoutFileStore(() => tablet.sync());
   assert.deepEqual(await tablet.listWrites(), []);
   assert.deepEqual(await listFailures(tablet), [undefined]);
 

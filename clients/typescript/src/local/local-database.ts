@@ -13,6 +13,14 @@ import { listAddedKeys } from './upload-queue.js';
 /** A change that reads no segment, and that has no further effect when it is repeated. */
 export type DeferrableAction = (state: LocalState) => void;
 
+/** Which removals a pull cannot confirm. */
+export interface ErasureStatus {
+  /** All: the files may hold text that was removed, or whose purge no pull would report. */
+  readonly isPending: boolean;
+  /** Those of these patients, whose pending attachments have outlived their writes. */
+  readonly uploadPatients: readonly string[];
+}
+
 /**
  * Runs reads and transactions on the local state, one at a time and in call order.
  *
@@ -95,14 +103,14 @@ export class LocalDatabase {
     });
   }
 
-  /** Returns whether the files may hold text that was removed, or whose purge no pull would report. */
-  isErasurePending(): Promise<boolean> {
-    return this.read(
-      ({ writes }) =>
+  readErasureStatus(): Promise<ErasureStatus> {
+    return this.read(({ writes, uploads }) => ({
+      isPending:
         this.deferredActions.length > 0 ||
         !this.store.isErasureComplete() ||
         writes.hasUncheckedText(),
-    );
+      uploadPatients: uploads.listUncheckedPatients(),
+    }));
   }
 
   /** Throws `StoreError` if removed text stays in the files, for example on a full disk. */

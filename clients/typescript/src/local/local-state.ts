@@ -244,14 +244,16 @@ export class LocalState {
       this.policy.getNowMillis(),
     );
     superseded.forEach((upload) => this.uploads.put({ ...upload, supersedingKey: key }));
-    restored.forEach((upload) => this.uploads.put({ ...upload, supersedingKey: undefined }));
+    restored.forEach((upload) =>
+      this.uploads.put({ ...upload, supersedingKey: undefined, repeatingKey: key }),
+    );
     described
       .filter(({ record }) => !this.replica.isRecordPurged(edit.patient, record))
       .forEach((attachment) => this.uploads.add(key, edit.patient, attachment));
     return key;
   }
 
-  /** Returns the bytes of an upload, unless its patient is hidden and its write is not rejected. */
+  /** Returns the bytes of an upload, unless its write is purged, or its patient is hidden and its write is not rejected. */
   async readVisibleUpload(upload: Upload): Promise<Uint8Array | undefined> {
     const isVisible =
       (upload.failure === 'write_rejected' &&
@@ -259,7 +261,9 @@ export class LocalState {
           ({ key, operations }) => key === upload.key && operations.length > 0,
         )) ||
       this.listVisiblePatients(undefined).includes(upload.patient);
-    return isVisible ? this.uploads.readBytes(upload) : undefined;
+    return isVisible && !this.uploads.isWritePurged(upload)
+      ? this.uploads.readBytes(upload)
+      : undefined;
   }
 
   /** Gives each write of an earlier release its team's history, which includes that of its base. */

@@ -34,6 +34,10 @@ export interface Upload {
   readonly keyHash: string;
   /** @internal The key of this device's write that replaces or deletes it. */
   readonly supersedingKey?: string | undefined;
+  /** @internal The key of this device's last write that sets its descriptor again. */
+  readonly repeatingKey?: string | undefined;
+  /** @internal The key under which its rows are stored, if that write was purged. */
+  readonly firstKey?: string | undefined;
 }
 
 /** An attachment whose descriptor is in the operations of an edit. */
@@ -80,14 +84,38 @@ export class PendingUploads {
     );
   }
 
-  /** Returns whether an upload has no operation left, whose purge a pull or a status call would report. */
-  hasUncheckedBytes(): boolean {
-    return [...this.uploadsById.values()].some(
+  /** Returns the patients of the uploads that have no operation left, whose purge a pull or a status call would report. */
+  listUncheckedPatients(): string[] {
+    const unchecked = [...this.uploadsById.values()].filter(
       ({ key, record }) =>
         !this.queue
           .getWithRetained(key)
           ?.operations.some((operation) => operation.record === record),
     );
+    return [...new Set(unchecked.map(({ patient }) => patient))];
+  }
+
+  isWritePurged({ key }: Upload): boolean {
+    const write = this.queue.get(key);
+    return !!write && getWriteState(write) === 'rejected' && write.operations.length === 0;
+  }
+
+  /** Returns whether the write of `upload` was dismissed, purged, or has expired. */
+  mayBeWritePurged(upload: Upload): boolean {
+    return !this.queue.getWithRetained(upload.key) || this.isWritePurged(upload);
+  }
+
+  /** Erases the refused `upload` of a purged write, unless a later write takes it over. Returns it in that case. */
+  detachFromWrite(upload: Upload): Upload | undefined {
+    const stored = this.uploadsById.get(getUploadId(upload));
+    if (stored?.repeatingKey === undefined) {
+      this.removeWhere((other) => other === stored && other.key === upload.key);
+      return undefined;
+    }
+    const { key, firstKey = key, repeatingKey, ...remainder } = stored;
+    const repeated = { ...remainder, key: repeatingKey, firstKey, failure: undefined };
+    this.put(repeated);
+    return repeated;
   }
 
   /** Returns `operations` with the descriptors. Changes nothing, and throws a `RangeError` above the limits. */
@@ -199,9 +227,10 @@ export class PendingUploads {
     return bytes;
   }
 
+  /** A purged write does not count, because a copy of it can need the bytes. */
   private isWriteRejected({ key }: Upload): boolean {
     const write = this.queue.get(key);
-    return write !== undefined && getWriteState(write) === 'rejected';
+    return !!write && getWriteState(write) === 'rejected' && write.operations.length > 0;
   }
 }
 
@@ -216,6 +245,6 @@ async function describesUpload(field: JsonText | undefined, upload: Upload): Pro
   }
 }
 
-export function getUploadId({ key, record }: Upload): string {
-  return `${KEY_PREFIX}${key}/${record}`;
+export function getUploadId({ key, firstKey = key, record }: Upload): string {
+  return `${KEY_PREFIX}${firstKey}/${record}`;
 }

@@ -98,7 +98,6 @@ export class WriteTracker {
   hasUncheckedText(): boolean {
     const { teams } = this.replica;
     return (
-      this.uploads.hasUncheckedBytes() ||
       this.queue.listUnchecked().length > 0 ||
       this.listUnconfirmed().length > 0 ||
       [...teams.values()].some(({ header }) => header.awaitedPatients?.length) ||
@@ -524,7 +523,8 @@ export class WriteTracker {
     const isReported = createPurgeCheck(answer);
     const isPurged = (record: string): boolean =>
       isReported(record) || this.replica.isRecordPurged(mutation.patient, record);
-    if (answer?.reason !== undefined || answer?.purgedRecords) {
+    // The chart can have a copy of a purged write, so its uploads stay until the server refuses them.
+    if (answer?.reason === 'purged' || answer?.purgedRecords) {
       this.uploads.removeWhere(({ key, record }) => key === mutation.key && isReported(record));
     }
     return this.applyEvent(mutation, { type: 'purge', isPurged });

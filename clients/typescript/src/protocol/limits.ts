@@ -3,6 +3,7 @@ export const MAX_MUTATIONS_PER_PUSH = 5000;
 export const MAX_FIELD_NAME_BYTES = 128;
 export const MAX_VALUE_DEPTH = 64;
 export const MAX_PRIORITY_PATIENTS = 64;
+export const MAX_UPLOAD_PATIENTS = 32;
 export const MIN_PAGE_BYTES = 1 << 10;
 export const MAX_PAGE_BYTES = 8 << 20;
 export const DEFAULT_PAGE_BYTES = 1 << 20;

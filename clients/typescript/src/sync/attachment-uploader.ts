@@ -12,8 +12,11 @@ const REFUSAL_CODES = ['invalid_request', 'forbidden', 'not_found'];
 /** Uploads the attachments of the answered writes, one chunk at a time. */
 export class AttachmentUploader {
   private isSending = false;
-  /** The next pass starts after this upload, so that one unavailable patient delays no other. */
-  private failedId: string | undefined;
+  /**
+   * The uploads with the fewest failures are first, so that one unavailable patient delays no other.
+   * Among them, those are first that the server may refuse as purged.
+   */
+  private readonly failureCounts = new Map<string, number>();
 
   constructor(private readonly urgentRequests: UrgentRequests) {}
 
@@ -23,23 +26,36 @@ export class AttachmentUploader {
 
   /** Tries each upload once, also those that were refused. Returns whether any is left. */
   async runPass(attempt: Attempt): Promise<boolean> {
-    const listUploads = (): Promise<Upload[]> =>
-      attempt.database.read(({ uploads }) => uploads.listAll());
-    const uploads = await listUploads();
-    const start = uploads.findIndex((upload) => getUploadId(upload) === this.failedId) + 1;
-    for (const upload of [...uploads.slice(start), ...uploads.slice(0, start)]) {
-      this.failedId = getUploadId(upload);
-      try {
-        await this.sendChunks(attempt, upload);
-      } catch (error) {
-        if (!(error instanceof ApiError && REFUSAL_CODES.includes(error.code))) {
-          throw error;
+    const entries = await attempt.database.read(({ uploads }) =>
+      uploads.listAll().map((upload) => {
+        const mayBePurged = uploads.mayBeWritePurged(upload);
+        const id = `${getUploadId(upload)} ${mayBePurged}`;
+        return { upload, id, rank: 2 * (this.failureCounts.get(id) ?? 0) + Number(!mayBePurged) };
+      }),
+    );
+    for (const { upload, id } of entries.sort((left, right) => left.rank - right.rank)) {
+      await this.tryUpload(attempt, upload).catch((error: unknown) => {
+        if (!attempt.transport.isAborted()) {
+          this.failureCounts.set(id, (this.failureCounts.get(id) ?? 0) + 1);
         }
-        await this.handleRefusal(attempt, upload, error.code);
-      }
+        throw error;
+      });
     }
-    this.failedId = undefined;
-    return uploads.length > 0 && (await listUploads()).length > 0;
+    this.failureCounts.clear();
+    return (
+      entries.length > 0 && attempt.database.read(({ uploads }) => uploads.listAll().length > 0)
+    );
+  }
+
+  private async tryUpload(attempt: Attempt, upload: Upload): Promise<void> {
+    try {
+      await this.sendChunks(attempt, upload);
+    } catch (error) {
+      if (!(error instanceof ApiError && REFUSAL_CODES.includes(error.code))) {
+        throw error;
+      }
+      await this.handleRefusal(attempt, upload, error.code);
+    }
   }
 
   private async sendChunks(attempt: Attempt, upload: Upload): Promise<void> {
@@ -89,7 +105,13 @@ export class AttachmentUploader {
     if (!status || status.status === 'retry') {
       throw createRetryError(1, 1);
     }
-    if (createPurgeCheck(status)(upload.record)) {
+    if (status.reason === 'write_purged') {
+      let repeated: Upload | undefined;
+      await attempt.database.transactOrDefer(({ uploads }) => {
+        repeated = uploads.detachFromWrite(upload);
+      });
+      await (repeated && this.tryUpload(attempt, repeated));
+    } else if (createPurgeCheck(status)(upload.record)) {
       await attempt.database.transactOrDefer(({ uploads }) =>
         uploads.removeWhere((other) => getUploadId(other) === getUploadId(upload)),
       );

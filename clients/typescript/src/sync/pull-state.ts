@@ -26,6 +26,8 @@ export class PullState {
   isRepairing = false;
   /** Whether the server may list this store as having a copy of the team. */
   isRegistered = false;
+  /** How many `uploadPatients` the server accepts in a pull. */
+  maxUploadPatientCount = 0;
   /** What the team has received since it was last current. */
   private counters = { stateCount: 0, changeCount: 0, byteCount: 0 };
   private backlog: { patientCount: number; remainingChangeCount: number } | undefined;

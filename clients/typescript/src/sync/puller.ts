@@ -1,4 +1,5 @@
 import { ApiError, canDependOnToken, GapError, NetworkError, StoreError } from '../errors.js';
+import type { ErasureStatus } from '../local/local-database.js';
 import { hasAllRemovals } from '../protocol/events.js';
 import type { Page } from '../protocol/events.js';
 import { SlowPageError } from '../protocol/page-reader.js';
@@ -64,9 +65,13 @@ export async function pullTeam(
   const wasStoreErased = database.isStoreErased();
   // It is read after the cursor, so it covers each removal that the cursor would confirm. After a
   // gap, the store has a copy but no cursor.
+  const storeErasure = await database.readErasureStatus();
+  const { uploadPatients } = storeErasure;
   const isErasurePending =
-    (await database.isErasurePending()) ||
+    storeErasure.isPending ||
     (requestCursor === null && (await database.read(({ replica }) => replica.teams.has(team))));
+  const erasure = { isPending: isErasurePending, uploadPatients };
+  const exceedsUploadLimit = uploadPatients.length > pull.maxUploadPatientCount;
   pull.isRegistered = true;
   const store = await database.read(({ device }) => device.storeId);
   const priorityPatients = pull.latePage ? [] : pull.priorityRound.startRequest();
@@ -74,7 +79,8 @@ export async function pullTeam(
   const request = {
     cursor: requestCursor,
     store,
-    isErasurePending,
+    isErasurePending: isErasurePending || exceedsUploadLimit,
+    ...(uploadPatients.length > 0 && !exceedsUploadLimit && { uploadPatients }),
     // The page of a probe would be too small for most patients.
     maxBytes: Math.min(isPriority ? Infinity : maxBytes, pull.pageSize.byteCount),
     follow: follow && !pull.needsSinglePages && !isPriority,
@@ -167,7 +173,7 @@ export async function pullTeam(
             return hasUnconfirmedPurge || canConfirm ? 'incomplete' : 'current';
           }
           if (
-            (isErasurePending && !(await database.isErasurePending())) ||
+            (await canConfirmMore(attempt, erasure)) ||
             (isHeartbeat && (await isMissingChanges(attempt, team))) ||
             (hasReachedHead &&
               (await database.read(({ clock }) =>
@@ -208,7 +214,7 @@ export async function pullTeam(
       requestCursor === null
     ) {
       await writer.storeBatches([[NOT_A_MEMBER_PAGE]]).next();
-      pull.isRegistered = isErasurePending;
+      pull.isRegistered = isErasurePending || uploadPatients.length > 0;
       return isErasurePending ? await getRemovalOutcome(attempt) : 'removed';
     }
     if (!transport.isAborted() && !(error instanceof ApiError && error.status === 421)) {
@@ -262,5 +268,17 @@ async function getRemovalOutcome(attempt: Attempt): Promise<PullOutcome> {
 /** Returns whether a pull can now confirm removals. */
 async function awaitErasure({ database }: Attempt): Promise<boolean> {
   await database.awaitBackgroundErasure();
-  return !(await database.isErasurePending());
+  return !(await database.readErasureStatus()).isPending;
+}
+
+/** Returns whether a pull would confirm a removal that one with `sent` has not. */
+async function canConfirmMore({ database }: Attempt, sent: ErasureStatus): Promise<boolean> {
+  if (!sent.isPending && sent.uploadPatients.length === 0) {
+    return false;
+  }
+  const { isPending, uploadPatients } = await database.readErasureStatus();
+  return (
+    !isPending &&
+    (sent.isPending || sent.uploadPatients.some((patient) => !uploadPatients.includes(patient)))
+  );
 }

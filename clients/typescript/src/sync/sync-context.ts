@@ -1,6 +1,7 @@
 import type { ClientConfig } from '../config.js';
 import type { Listeners } from '../listeners.js';
 import type { LocalDatabase } from '../local/local-database.js';
+import { MAX_UPLOAD_PATIENTS } from '../protocol/limits.js';
 import { hasBodyStream } from './fetch-support.js';
 import { PersistentPush } from './persistent-push.js';
 import { PullState } from './pull-state.js';
@@ -36,8 +37,9 @@ export class SyncContext {
   hasStreamingFetch = hasBodyStream(Response.prototype);
   private readonly teamStates = new Map<string | undefined, TeamState>();
   private priorityPatients: readonly string[] = [];
-  /** A node without the capability refuses a pull that has priority patients. */
+  /** A node without the capability refuses a pull that has that member. */
   private acceptsPriorityPatients = false;
+  private acceptsUploadPatients = false;
 
   constructor(
     readonly config: ClientConfig,
@@ -76,12 +78,13 @@ export class SyncContext {
 
   setPriorityPatients(patients: readonly string[]): void {
     this.priorityPatients = patients;
-    this.listPullStates().forEach((pull) => this.updatePriorityPatients(pull));
+    this.listPullStates().forEach((pull) => this.updatePullState(pull));
   }
 
   /** Takes the `capabilities` of a team list. */
   setCapabilities(capabilities: readonly unknown[]): void {
     this.acceptsPriorityPatients = capabilities.includes('priorityPatients');
+    this.acceptsUploadPatients = capabilities.includes('uploadPatients');
     this.setPriorityPatients(this.priorityPatients);
   }
 
@@ -97,13 +100,14 @@ export class SyncContext {
         push: new PushState(),
         largePush: new PushState(),
       };
-      this.updatePriorityPatients(state.pull);
+      this.updatePullState(state.pull);
       this.teamStates.set(team, state);
     }
     return state;
   }
 
-  private updatePriorityPatients(pull: PullState): void {
+  private updatePullState(pull: PullState): void {
     pull.setPriorityPatients(this.acceptsPriorityPatients ? this.priorityPatients : []);
+    pull.maxUploadPatientCount = this.acceptsUploadPatients ? MAX_UPLOAD_PATIENTS : 0;
   }
 }

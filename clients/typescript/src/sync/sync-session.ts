@@ -159,7 +159,7 @@ export class SyncSession {
   private async startPulls(): Promise<void> {
     const { database, topology } = this.context;
     const storedTeams = await database.read(({ replica }) => [...replica.teams.keys()]);
-    const registeredTeams = (await database.isErasurePending())
+    const registeredTeams = (await database.readErasureStatus()).isPending
       ? []
       : this.context.listRegisteredTeams();
     const teams = [

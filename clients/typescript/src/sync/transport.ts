@@ -43,6 +43,7 @@ interface PullBody extends Partial<Identity> {
   readonly follow: boolean;
   readonly store?: string | undefined;
   readonly isErasurePending?: boolean;
+  readonly uploadPatients?: readonly string[];
   readonly isSinglePage?: boolean;
   readonly priorityPatients?: readonly string[];
 }

@@ -267,6 +267,76 @@ final class JavaAttachmentIT {
     assertThat(tablet.listUploads()).extracting(Upload::key).containsExactly(otherKey);
   }
 
+  @ParameterizedTest
+  @CsvSource({"copy", "applied replacement", "held replacement"})
+  void uploadsThePhotoOfAPurgedWriteForItsSuccessor(String successor) {
+    String key = writeHeldPhoto();
+    permittedUploadCount.set(0);
+    sync(tablet);
+    List<Object> arguments = new ArrayList<>(List.of(id, "photo", otherDirectory.resolve("photo")));
+    Operation operation = tablet.listWrites().getFirst().mutation().operations().decode().get(0);
+    if (successor.equals("copy")) {
+      writeAsColleague(operation);
+      admin.runSuccessfully("held discard", id, key);
+    } else if (successor.equals("applied replacement")) {
+      tablet.replaceWrite(key, Edit.of(id, operation), TIMEOUT).join();
+    } else {
+      writeAsColleague(Operation.create("photo", Field.of("width", "3")));
+      arguments.add("--key=" + tablet.replaceWrite(key, Edit.of(id, operation), TIMEOUT).join());
+    }
+    sync(tablet);
+    admin.runSuccessfully("purge write", id, key);
+    sync(tablet);
+    tablet.close();
+
+    permittedUploadCount.set(Integer.MAX_VALUE);
+    tablet = openTablet();
+    sync(tablet);
+
+    assertThat(tablet.listUploads()).isEmpty();
+    admin.runSuccessfully("attachment download", arguments.toArray());
+    assertThat(otherDirectory.resolve("photo")).hasBinaryContent(bytes);
+  }
+
+  @Test
+  void erasesTheBytesOfAPurgedWriteBehindOtherFailingUploads() throws IOException {
+    for (int index = 0; index < 7; index++) {
+      tablet.write(Edit.ofAttachment(id, new Attachment("a" + index, "image/png", new byte[7])));
+    }
+    String key = writeHeldPhoto();
+    permittedUploadCount.set(0);
+    sync(tablet);
+    tablet.withdrawWrite(id, key, TIMEOUT).join();
+    admin.runSuccessfully("purge write", id, key);
+
+    sync(tablet);
+
+    assertThat(tablet.listUploads()).hasSize(7);
+    assertThat(isOnDisk()).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"patient", "team"})
+  void confirmsThePurgesOfOtherPatientsWhileAnUploadFails(String loss) throws Exception {
+    String other = "other-" + loss;
+    admin.runSuccessfully("patient assign", other, id);
+    writePhoto();
+    permittedUploadCount.set(0);
+    sync(tablet);
+    String purge = admin.readJson("purge patient", other).get("purge").asText();
+    admin.runSuccessfully(
+        loss.equals("team") ? "team revoke" : "patient assign",
+        id,
+        loss.equals("team") ? id : "other");
+
+    awaitConfirmation("purge show", purge);
+
+    assertThat(admin.readJson("patient pending-devices", id).get("pendingDevices")).hasSize(1);
+    permittedUploadCount.set(Integer.MAX_VALUE);
+    awaitConfirmation("patient pending-devices", id);
+    assertThat(isOnDisk()).isFalse();
+  }
+
   @Test
   void recordPurgeKeepsTheOtherAttachmentOfAHeldWrite() throws Exception {
     String key =
@@ -333,9 +403,7 @@ final class JavaAttachmentIT {
     String key = writePhoto();
     permittedUploadCount.set(0);
     sync(tablet);
-    SyncClient colleague = openColleague();
-    colleague.write(Edit.of(id, Operation.delete("photo")));
-    sync(colleague);
+    writeAsColleague(Operation.delete("photo"));
 
     permittedUploadCount.set(Integer.MAX_VALUE);
     sync(tablet);
@@ -464,6 +532,19 @@ final class JavaAttachmentIT {
     return tablet.write(Edit.ofAttachment(id, createAttachment("photo")));
   }
 
+  private String writeHeldPhoto() {
+    writeAsColleague(Operation.create("photo", Field.of("width", "1")));
+    return tablet.write(
+        Edit.of(id, Operation.create("photo", Field.of("width", "2")))
+            .withAttachment(createAttachment("photo")));
+  }
+
+  private void writeAsColleague(Operation operation) {
+    SyncClient colleague = openColleague();
+    colleague.write(Edit.of(id, operation));
+    sync(colleague);
+  }
+
   private Attachment download(SyncClient client) {
     return client.downloadAttachment(id, "photo", TIMEOUT).join().orElseThrow();
   }
@@ -477,13 +558,17 @@ final class JavaAttachmentIT {
   }
 
   private void awaitConfirmation(String purge) throws Exception {
+    awaitConfirmation("purge show", purge);
+    assertThat(isOnDisk()).isFalse();
+  }
+
+  private void awaitConfirmation(String command, String argument) throws Exception {
     Conditions.waitUntil(
-        "the tablet has confirmed the purge",
+        command + " lists no pending device",
         () -> {
           sync(tablet);
-          return admin.readJson("purge show", purge).get("pendingDevices").isEmpty();
+          return admin.readJson(command, argument).get("pendingDevices").isEmpty();
         });
-    assertThat(isOnDisk()).isFalse();
   }
 
   private boolean isOnDisk() throws IOException {
@@ -498,7 +583,8 @@ final class JavaAttachmentIT {
   }
 
   private SyncClient openColleague() {
-    SyncClient colleague = SyncClient.open(createConfig("colleague"), new MemoryStorage());
+    SyncClient colleague =
+        SyncClient.open(createConfig("colleague" + clients.size()), new MemoryStorage());
     clients.add(colleague);
     sync(colleague);
     return colleague;

@@ -10,8 +10,13 @@ import io.epochsync.client.wire.WriteStatus;
 import io.epochsync.protocol.AttachmentDescriptor;
 import io.epochsync.protocol.ErrorCode;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -21,17 +26,27 @@ import org.jspecify.annotations.Nullable;
 /**
  * Uploads the attachments of the answered writes, one chunk at a time. A pass tries each once, also
  * those that were refused. No pull reports the purge of a lost patient, so a status call follows
- * each refusal.
+ * each refusal. The bytes of a purged write are erased only after a refusal, because the chart can
+ * have a copy of it.
  */
 final class AttachmentUploader extends TransferLoop {
   private final PendingUploads pending;
   private final Deque<Upload> uploads = new ArrayDeque<>();
+  private final Map<Upload, Attempt> attempts = new LinkedHashMap<>();
+
+  /**
+   * The uploads with the fewest failures are first, so that one unavailable patient delays no
+   * other. Among them, those are first that the server may refuse as purged.
+   */
+  private final Map<Attempt, Integer> failureCounts = new HashMap<>();
 
   /** The chunks of the first upload that the server lacks, or null until it has listed them. */
   private @Nullable Deque<Integer> missingIndexes;
 
   /** The code with which the server has refused the first upload, or null. */
   private @Nullable String refusalCode;
+
+  private record Attempt(String key, String record, boolean mayBePurged) {}
 
   AttachmentUploader(SyncContext context, Observer observer, List<String> baseUrls) {
     super(context, observer, baseUrls);
@@ -42,7 +57,18 @@ final class AttachmentUploader extends TransferLoop {
   void startPass() {
     skipUpload();
     uploads.clear();
-    uploads.addAll(pending.listUploads());
+    attempts.clear();
+    for (Upload upload : pending.listUploads()) {
+      attempts.put(
+          upload, new Attempt(upload.key(), upload.record(), pending.mayBeWritePurged(upload)));
+    }
+    failureCounts.keySet().retainAll(new HashSet<>(attempts.values()));
+    attempts.entrySet().stream()
+        .sorted(
+            Map.Entry.comparingByValue(
+                Comparator.comparing((Attempt attempt) -> failureCounts.getOrDefault(attempt, 0))
+                    .thenComparing(attempt -> !attempt.mayBePurged)))
+        .forEach(entry -> uploads.add(entry.getKey()));
   }
 
   @Override
@@ -115,6 +141,10 @@ final class AttachmentUploader extends TransferLoop {
     Upload upload = uploads.peek();
     skipUpload();
     if (upload != null && !isPermanent) {
+      Attempt attempt = attempts.get(upload);
+      if (attempt != null) {
+        failureCounts.merge(attempt, 1, Integer::sum);
+      }
       uploads.add(upload);
     }
   }
@@ -123,10 +153,17 @@ final class AttachmentUploader extends TransferLoop {
     PurgeReport purges =
         PurgeReport.of(
             upload.patient(), upload.key(), true, status.result(), status.purgedRecords());
+    Upload stored = context.store.getFiles().findUpload(upload);
+    String repeatingKey = stored == null ? null : stored.repeatingKey();
     if (status.needsRetry()) {
       retryLater(baseUrl, Problem.withoutResponse("the status of an upload is unavailable"), false);
+    } else if (purges.isPurgedByKey() && stored != null && repeatingKey != null) {
+      Upload repeated = stored.withKey(repeatingKey);
+      context.store.runUpdate(() -> context.store.getFiles().replaceUpload(stored, repeated));
+      skipUpload();
+      uploads.add(repeated);
     } else if (purges.coversRecord(upload.record())) {
-      eraseUploads(purges);
+      eraseUploads(purges.selectRecord(upload.record()));
     } else {
       if (storeFailure(upload, code)) {
         notifyListeners(upload.withFailure(code), 0);
@@ -155,7 +192,7 @@ final class AttachmentUploader extends TransferLoop {
       return false;
     }
     context.store.runUpdate(
-        () -> context.store.getFiles().replaceUpload(stored.withFailure(failure)));
+        () -> context.store.getFiles().replaceUpload(stored, stored.withFailure(failure)));
     return true;
   }
 

@@ -139,9 +139,7 @@ final class PageProcessor {
   boolean tryEraseRemovedData() {
     try {
       eraseRemovedData();
-      return context.storage.isErasureComplete()
-          && !writeQueue.hasUncheckedText()
-          && !new PendingUploads(context).hasUncheckedBytes();
+      return context.storage.isErasureComplete() && !writeQueue.hasUncheckedText();
     } catch (StorageException e) {
       return false;
     }

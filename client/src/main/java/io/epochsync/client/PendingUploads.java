@@ -75,6 +75,7 @@ record PendingUploads(SyncContext context) {
                     descriptor.size(),
                     descriptor.computeKeyHash(),
                     null,
+                    null,
                     null),
                 content.chunks);
       }
@@ -82,7 +83,7 @@ record PendingUploads(SyncContext context) {
   }
 
   /**
-   * Stores {@code key} in the uploads whose visible descriptor {@code edit} replaces or deletes.
+   * Stores {@code key} in the uploads whose descriptor {@code edit} replaces, deletes or repeats.
    * Call it in the transaction of that write, before the view has it.
    */
   void markSupersededUploads(PatientReader reader, Edit edit, String key) {
@@ -98,9 +99,9 @@ record PendingUploads(SyncContext context) {
               field ->
                   field.name().equals(AttachmentDescriptor.FIELD)
                       && describesUpload(field.getJsonText(), upload))) {
-        files.replaceUpload(upload.withSupersedingKey(null));
+        files.replaceUpload(upload, upload.withRepeatingKey(key));
       } else if (isShown(reader, upload)) {
-        files.replaceUpload(upload.withSupersedingKey(key));
+        files.replaceUpload(upload, upload.withSupersedingKey(key));
       }
     }
   }
@@ -121,10 +122,8 @@ record PendingUploads(SyncContext context) {
   List<Upload> listUploads() {
     List<Upload> uploads = new ArrayList<>();
     for (Upload upload : context.store.getFiles().listUploads()) {
-      LocalWrite write = findWrite(upload);
       if (!context.unsavedRemovals.isUploadPurged(upload)) {
-        boolean isRejected = write != null && write.getState() == WriteState.REJECTED;
-        uploads.add(isRejected ? upload.withFailure(Upload.WRITE_REJECTED) : upload);
+        uploads.add(isWriteRejected(upload) ? upload.withFailure(Upload.WRITE_REJECTED) : upload);
       }
     }
     return uploads;
@@ -135,20 +134,30 @@ record PendingUploads(SyncContext context) {
     LocalWrite write = findWrite(upload);
     return context.store.getFiles().findUpload(upload) != null
         && !context.unsavedRemovals.isUploadPurged(upload)
-        && (write == null || (!write.isQueued() && write.getState() != WriteState.REJECTED));
+        && (write == null || !write.isQueued())
+        && !isWriteRejected(upload);
+  }
+
+  /** Returns whether the write of {@code upload} was dismissed, purged, or has expired. */
+  boolean mayBeWritePurged(Upload upload) {
+    LocalWrite write = findWrite(upload);
+    return write == null || isWritePurged(write);
   }
 
   /**
-   * Returns whether an upload has no operation left, whose purge a pull or a status call would
-   * report.
+   * Returns the patients of the uploads that have no operation left, whose purge a pull or a status
+   * call would report.
    */
-  boolean hasUncheckedBytes() {
+  List<String> listUncheckedPatients() {
     return context.store.getFiles().listUploads().stream()
-        .anyMatch(
+        .filter(
             upload -> {
               LocalWrite write = findWrite(upload);
               return write == null || !write.listRecords().contains(upload.record());
-            });
+            })
+        .map(Upload::patient)
+        .distinct()
+        .collect(Collectors.toList());
   }
 
   byte[] readBytes(Upload upload) {
@@ -160,8 +169,8 @@ record PendingUploads(SyncContext context) {
   }
 
   /**
-   * Returns null if the bytes are missing, or if the patient is hidden and their write is not
-   * rejected.
+   * Returns null if the bytes are missing, if their write is purged, or if the patient is hidden
+   * and their write is not rejected.
    */
   byte @Nullable [] readVisibleBytes(PatientReader reader, String key, String record) {
     for (Upload upload : listUploads()) {
@@ -170,11 +179,12 @@ record PendingUploads(SyncContext context) {
             reader.hasView(upload.patient())
                 || reader.listUnappliedWrites().stream()
                     .anyMatch(
-                        write ->
-                            write.mutation().key().equals(key)
-                                && write.getState() == WriteState.REJECTED
-                                && write.listRecords().contains(record));
-        return isVisible ? readBytes(upload) : null;
+                        other ->
+                            other.mutation().key().equals(key)
+                                && other.getState() == WriteState.REJECTED
+                                && other.listRecords().contains(record));
+        LocalWrite write = findWrite(upload);
+        return isVisible && (write == null || !isWritePurged(write)) ? readBytes(upload) : null;
       }
     }
     return null;
@@ -213,6 +223,18 @@ record PendingUploads(SyncContext context) {
     } catch (MalformedDataException e) {
       return false;
     }
+  }
+
+  /** A purged write does not count, because a copy of it can need the bytes. */
+  private boolean isWriteRejected(Upload upload) {
+    LocalWrite write = findWrite(upload);
+    return write != null && write.getState() == WriteState.REJECTED && !isWritePurged(write);
+  }
+
+  private boolean isWritePurged(LocalWrite write) {
+    return write.hasReason(MutationResult.Reason.PURGED)
+        || write.hasReason(MutationResult.Reason.WRITE_PURGED)
+        || context.unsavedRemovals.isWritePurged(write, UnsavedRemovals.ALL_RECORDS);
   }
 
   private @Nullable LocalWrite findWrite(Upload upload) {

@@ -15,8 +15,11 @@ import org.jspecify.annotations.Nullable;
  * operations and its attachments, which can outlive the operations and the write.
  *
  * @param records the purged records, unless {@code isWholeWrite}
+ * @param isPurgedByKey whether only this write is purged. A copy of it can need its attachments, so
+ *     they stay until the server refuses them.
  */
-record PurgeReport(String patient, String key, boolean isWholeWrite, List<String> records) {
+record PurgeReport(
+    String patient, String key, boolean isWholeWrite, boolean isPurgedByKey, List<String> records) {
   static PurgeReport of(LocalWrite write, MutationResult result) {
     return of(write, result, result.purgedRecords());
   }
@@ -39,7 +42,7 @@ record PurgeReport(String patient, String key, boolean isWholeWrite, List<String
     boolean isWholeWrite =
         reason == Reason.WRITE_PURGED
             || (reason == Reason.PURGED && (records.isEmpty() || !namesRecords));
-    return new PurgeReport(patient, key, isWholeWrite, records);
+    return new PurgeReport(patient, key, isWholeWrite, reason == Reason.WRITE_PURGED, records);
   }
 
   private static PurgeReport of(
@@ -52,6 +55,11 @@ record PurgeReport(String patient, String key, boolean isWholeWrite, List<String
     return isWholeWrite || records.contains(record);
   }
 
+  /** Returns the report for the attachment of {@code record} alone. */
+  PurgeReport selectRecord(String record) {
+    return new PurgeReport(patient, key, false, false, Collections.singletonList(record));
+  }
+
   LocalWrite excludeOperations(LocalWrite write) {
     return write.applyEvent(
         isWholeWrite ? new WriteEvent.WritePurge() : new WriteEvent.RecordPurge(records::contains));
@@ -59,7 +67,7 @@ record PurgeReport(String patient, String key, boolean isWholeWrite, List<String
 
   /** Runs inside a transaction. */
   void removeUploads(LocalStore store) {
-    if (isWholeWrite || !records.isEmpty()) {
+    if (!isPurgedByKey && (isWholeWrite || !records.isEmpty())) {
       store
           .getFiles()
           .removeUploads(upload -> upload.key().equals(key) && coversRecord(upload.record()));
@@ -70,5 +78,8 @@ record PurgeReport(String patient, String key, boolean isWholeWrite, List<String
   void hideData(UnsavedRemovals removals) {
     (isWholeWrite ? Collections.singletonList(UnsavedRemovals.ALL_RECORDS) : records)
         .forEach(record -> removals.addPurgedWrite(patient, key, record));
+    if (isWholeWrite && !isPurgedByKey) {
+      removals.addPurgedWrite(patient, key, UnsavedRemovals.ALL_UPLOADS);
+    }
   }
 }

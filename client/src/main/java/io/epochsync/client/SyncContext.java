@@ -55,6 +55,9 @@ final class SyncContext {
   /** Gets the changed patients at once, under the lock. */
   Consumer<Set<String>> changeObserver = patients -> {};
 
+  /** A node without the capability refuses a pull that has {@code uploadPatients}. */
+  boolean acceptsUploadPatients;
+
   boolean isFollowing;
   boolean isClosed;
 

@@ -411,6 +411,7 @@ final class SyncEngine implements RequestLoop.Observer {
 
   /** A following client uses each periodic list for the checks that a sync would make. */
   private void handleTeamList(List<String> teams) {
+    context.acceptsUploadPatients = directory.hasCapability(PullRequest.UPLOAD_CAPABILITY);
     updateTeams(teams);
     if (syncs.isEmpty()) {
       statusChecker.requestRound();

@@ -87,7 +87,7 @@ final class TeamPuller extends RequestLoop {
   private boolean hasBacklog;
   private boolean hasUnconfirmedPurge;
 
-  /** Whether the latest request said that an erasure is pending, and so confirmed nothing. */
+  /** Whether the latest request has left a removal unconfirmed, for an erasure or an upload. */
   private boolean isErasurePending;
 
   /** Whether the latest request had no token, and whether the next one must have none. */
@@ -227,6 +227,15 @@ final class TeamPuller extends RequestLoop {
     // After a gap, the store has a copy but no cursor.
     isErasurePending =
         !isErased || unsavedCursor != null || (answeredCursor == null && isTeamStored());
+    List<String> uploadPatients =
+        isErasurePending
+            ? Collections.emptyList()
+            : new PendingUploads(context).listUncheckedPatients();
+    isErasurePending |= !uploadPatients.isEmpty();
+    boolean namesUploads =
+        context.acceptsUploadPatients
+            && !uploadPatients.isEmpty()
+            && uploadPatients.size() <= Limits.MAX_UPLOAD_PATIENTS;
     // While the supplier fails, the removals do not wait for its timeout.
     Identity tokenlessOwner =
         needsTokenlessPull || (!isTokenless && context.tokenSource.getProblem() != null)
@@ -258,9 +267,10 @@ final class TeamPuller extends RequestLoop {
             0,
             isFollowStream,
             storeId,
-            isErasurePending,
+            isErasurePending && !namesUploads,
             needsSinglePages,
-            priorityPatients),
+            priorityPatients,
+            namesUploads ? uploadPatients : Collections.emptyList()),
         tokenlessOwner);
   }
 

@@ -25,6 +25,9 @@ import java.util.function.Consumer;
 final class UnsavedRemovals {
   static final String ALL_RECORDS = "";
 
+  /** It is no valid record ID either. */
+  static final String ALL_UPLOADS = " ";
+
   private static final int MAX_REMOVALS_PER_TRANSACTION = 64;
 
   private sealed interface Removal {
@@ -113,11 +116,12 @@ final class UnsavedRemovals {
     return isPatientPurged(patient)
         || isRecordPurged(patient, upload.record())
         || removals.contains(new PurgedWrite(patient, upload.key(), upload.record()))
-        || removals.contains(new PurgedWrite(patient, upload.key(), ALL_RECORDS));
+        || removals.contains(new PurgedWrite(patient, upload.key(), ALL_UPLOADS));
   }
 
   /**
-   * Adds the purge of what the write {@code key} has for {@code record}, or {@link #ALL_RECORDS}.
+   * Adds the purge of what the write {@code key} has for {@code record}, or of its {@link
+   * #ALL_RECORDS} or {@link #ALL_UPLOADS}.
    */
   void addPurgedWrite(String patient, String key, String record) {
     removals.add(new PurgedWrite(patient, key, record));

@@ -5,6 +5,7 @@ public final class Limits {
   public static final int MAX_REQUEST_BYTES = 8 << 20;
   public static final int MAX_PULL_BODY_BYTES = 16 << 10;
   public static final int MAX_PRIORITY_PATIENTS = 64;
+  public static final int MAX_UPLOAD_PATIENTS = 32;
   public static final int MAX_MUTATIONS_PER_PUSH = 5000;
   public static final int MAX_MUTATION_BYTES = 1 << 20;
   public static final int MAX_GUARDS_PER_MUTATION = 1000;

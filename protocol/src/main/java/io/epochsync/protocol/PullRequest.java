@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param isSinglePage whether a binary response ends after its first planned page
  * @param priorityPatients unless it is empty, the response has the states of these patients instead
  *     of what follows the cursor
+ * @param uploadPatients those whose removals the pull does not confirm, because the store has yet
+ *     to upload their attachments
  */
 public record PullRequest(
     String team,
@@ -23,9 +25,13 @@ public record PullRequest(
     @Nullable String store,
     boolean isErasurePending,
     boolean isSinglePage,
-    List<String> priorityPatients) {
+    List<String> priorityPatients,
+    List<String> uploadPatients) {
   /** What {@code GET /v1/teams} lists in {@code capabilities} if pulls accept that member. */
   public static final String PRIORITY_CAPABILITY = "priorityPatients";
+
+  /** The same for {@code uploadPatients}. */
+  public static final String UPLOAD_CAPABILITY = "uploadPatients";
 
   /** The header in which a client sends its name and version. */
   public static final String CLIENT_HEADER = "Epochsync-Client";
@@ -33,7 +39,7 @@ public record PullRequest(
   /** Has the ID of the cluster's history in a response, and of the store's in a push. */
   public static final String HISTORY_HEADER = "Epochsync-History";
 
-  /** Creates a pull without priority patients. */
+  /** Creates a pull that names no patient. */
   public PullRequest(
       String team,
       @Nullable String cursor,
@@ -54,6 +60,7 @@ public record PullRequest(
         store,
         isErasurePending,
         isSinglePage,
+        Collections.emptyList(),
         Collections.emptyList());
   }
 
@@ -83,7 +90,8 @@ public record PullRequest(
         store,
         isErasurePending,
         isSinglePage,
-        patients);
+        patients,
+        uploadPatients);
   }
 
   public boolean hasPriorityPatients() {

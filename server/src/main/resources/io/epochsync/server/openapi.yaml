@@ -1240,7 +1240,7 @@ components:
       type: object
       required: [teams, capabilities]
       properties:
-        capabilities: {type: array, items: {type: string}, examples: [[priorityPatients]]}
+        capabilities: {type: array, items: {type: string}, examples: [[priorityPatients, uploadPatients]]}
         teams: {type: array, items: {$ref: "#/components/schemas/TeamRoute"}}
     TeamRoute:
       type: object
@@ -1386,6 +1386,7 @@ components:
         store: {$ref: "#/components/schemas/Id"}
         isErasurePending: {type: boolean}
         isSinglePage: {type: boolean}
+        uploadPatients: {type: array, minItems: 1, maxItems: 32, uniqueItems: true, items: {$ref: "#/components/schemas/Id"}}
         priorityPatients: {type: array, minItems: 1, maxItems: 64, uniqueItems: true, items: {$ref: "#/components/schemas/Id"}}
         user: {$ref: "#/components/schemas/IdentityId"}
         device: {$ref: "#/components/schemas/IdentityId"}

@@ -58,9 +58,9 @@ public final class FileTable {
     writeIndex();
   }
 
-  /** Stores the new state of {@code upload}, which must exist. */
-  public void replaceUpload(Upload upload) {
-    uploads.replace(findId(upload), upload);
+  /** Stores {@code updated} instead of {@code upload}, unless that was removed. */
+  public void replaceUpload(Upload upload, Upload updated) {
+    uploads.replace(findId(upload), updated);
     writeIndex();
   }
 
@@ -143,7 +143,8 @@ public final class FileTable {
                 .writeVarint(upload.size())
                 .writeString(upload.keyHash())
                 .writeOptionalString(upload.failure())
-                .writeOptionalString(upload.supersedingKey()));
+                .writeOptionalString(upload.supersedingKey())
+                .writeOptionalString(upload.repeatingKey()));
     writer.writeVarint(collections.size());
     collections.forEach(
         (name, collection) ->
@@ -166,6 +167,7 @@ public final class FileTable {
               reader.readString(),
               reader.readVarintAsInt(),
               reader.readString(),
+              reader.readOptionalString(),
               reader.readOptionalString(),
               reader.readOptionalString()));
     }

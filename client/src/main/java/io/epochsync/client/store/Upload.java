@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param keyHash tells it from a later attachment of the same record
  * @param failure null, {@link #WRITE_REJECTED}, or the code of the server's refusal
  * @param supersedingKey null, or the key of this device's write that replaces or deletes it
+ * @param repeatingKey null, or the key of this device's last write that sets its descriptor again
  */
 public record Upload(
     String key,
@@ -19,15 +20,28 @@ public record Upload(
     int size,
     String keyHash,
     @Nullable String failure,
-    @Nullable String supersedingKey) {
+    @Nullable String supersedingKey,
+    @Nullable String repeatingKey) {
   public static final String WRITE_REJECTED = "write_rejected";
 
   public Upload withFailure(@Nullable String newFailure) {
-    return new Upload(key, patient, record, mediaType, size, keyHash, newFailure, supersedingKey);
+    return new Upload(
+        key, patient, record, mediaType, size, keyHash, newFailure, supersedingKey, repeatingKey);
   }
 
   public Upload withSupersedingKey(@Nullable String newKey) {
-    return new Upload(key, patient, record, mediaType, size, keyHash, failure, newKey);
+    return new Upload(
+        key, patient, record, mediaType, size, keyHash, failure, newKey, repeatingKey);
+  }
+
+  public Upload withRepeatingKey(String newKey) {
+    return new Upload(key, patient, record, mediaType, size, keyHash, failure, null, newKey);
+  }
+
+  /** Returns this upload as one of the write {@code newKey}. */
+  public Upload withKey(String newKey) {
+    return new Upload(
+        newKey, patient, record, mediaType, size, keyHash, null, supersedingKey, null);
   }
 
   public int getChunkCount() {

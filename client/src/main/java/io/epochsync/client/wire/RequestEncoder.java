@@ -91,6 +91,9 @@ public final class RequestEncoder {
     if (request.hasPriorityPatients()) {
       writeStrings(request.priorityPatients(), output.writeRaw(toBytes(",\"priorityPatients\":")));
     }
+    if (!request.uploadPatients().isEmpty()) {
+      writeStrings(request.uploadPatients(), output.writeRaw(toBytes(",\"uploadPatients\":")));
+    }
     if (request.follow()) {
       output.writeRaw(toBytes(",\"follow\":true"));
     }

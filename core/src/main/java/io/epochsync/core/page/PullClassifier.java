@@ -36,6 +36,13 @@ public final class PullClassifier {
       epoch = cursor.accessEpoch();
     }
     return new DeviceSync(
-        team.getName(), sender.reader(), kind, epoch, timeMillis, sender.store(), sender.client());
+        team.getName(),
+        sender.reader(),
+        kind,
+        epoch,
+        timeMillis,
+        sender.store(),
+        sender.client(),
+        sender.uploadPatients().stream().map(String::hashCode).toList());
   }
 }

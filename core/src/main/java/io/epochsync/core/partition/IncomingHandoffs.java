@@ -8,6 +8,7 @@ import io.epochsync.core.model.RecordCodec;
 import io.epochsync.core.patient.ContentChunk;
 import io.epochsync.core.patient.HeldTotals;
 import io.epochsync.core.patient.PatientContent;
+import io.epochsync.core.patient.PatientCopy;
 import io.epochsync.core.patient.StagedRows;
 import io.epochsync.core.store.Store;
 import io.epochsync.core.store.Table;
@@ -87,6 +88,7 @@ final class IncomingHandoffs {
 
   /**
    * Stages the chunk if it is the next one. After the last, passes the content to {@code adopter}.
+   * A mirror with another version than the announced one refuses the last chunk.
    */
   CommandResult stageChunk(
       Command.StageChunk command, BiConsumer<Announced, PatientContent> adopter) {
@@ -100,7 +102,7 @@ final class IncomingHandoffs {
         chunk != null && staging != null && staging.progress.exportHash == chunk.exportHash()
             ? staging.progress.chunkCount
             : 0;
-    if (chunk == null || chunk.index() != nextIndex) {
+    if (chunk == null || chunk.index() != nextIndex || (chunk.isLast() && hasOtherVersion(key))) {
       return new CommandResult.Staged(nextIndex);
     }
     StagedRows rows =
@@ -117,6 +119,15 @@ final class IncomingHandoffs {
         .getNextCheckpoint()
         .putRow(createRowKey(Table.HANDOFF_PROGRESS, key), PROGRESS_CODEC, progress);
     return new CommandResult.Staged(progress.chunkCount);
+  }
+
+  /**
+   * Only lost entries cause that. The replicas must keep running, because the export needs them.
+   */
+  private boolean hasOtherVersion(HandoffKey key) {
+    Message.Announce announcement = Objects.requireNonNull(findAnnouncement(key));
+    PatientCopy mirror = partition.findCopy(key.team(), announcement.patient());
+    return mirror != null && mirror.getVersion() != announcement.summary().version();
   }
 
   private StagedRows restartStaging(@Nullable Staging abandoned) {

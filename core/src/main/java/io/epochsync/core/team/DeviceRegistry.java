@@ -80,6 +80,7 @@ public final class DeviceRegistry {
     DeviceSync known = findStoreWithCopy(limitStores(sync));
     return known == null
         || computeEpoch(known, sync) > known.accessEpoch()
+        || !selectUploadHashes(known, sync).equals(known.uploadHashes())
         || sync.timeMillis() - known.timeMillis() >= SYNC_TIME_RESOLUTION_MILLIS
         || !Objects.equals(known.client(), sync.client());
   }
@@ -95,7 +96,14 @@ public final class DeviceRegistry {
     devices.put(
         createValue(
             new DeviceSync(
-                team, row.reader(), row.kind(), 0, row.timeMillis(), row.store(), row.client())));
+                team,
+                row.reader(),
+                row.kind(),
+                0,
+                row.timeMillis(),
+                row.store(),
+                row.client(),
+                row.uploadHashes())));
   }
 
   /**
@@ -104,7 +112,7 @@ public final class DeviceRegistry {
    */
   public List<DeviceSync> recordSync(DeviceSync reported, int featureLevel) {
     DeviceSync sync = limitStores(reported);
-    if (sync.kind() == DeviceSync.Kind.REMOVAL_CONFIRMED && findStoreWithCopy(sync) == null) {
+    if (sync.kind() == DeviceSync.Kind.REMOVAL_CONFIRMED && !mayHaveData(sync)) {
       // Any user can send such a pull for any team.
       return List.of();
     }
@@ -136,7 +144,8 @@ public final class DeviceRegistry {
                   computeEpoch(known, sync),
                   Math.max(known.timeMillis(), sync.timeMillis()),
                   known.store(),
-                  sync.client());
+                  sync.client(),
+                  selectUploadHashes(known, sync));
       devices.put(createValue(row));
       changedRows.add(row);
     }
@@ -167,6 +176,20 @@ public final class DeviceRegistry {
   private @Nullable DeviceSync findStoreWithCopy(DeviceSync sync) {
     RowValue<DeviceSync> value = devices.find(sync.formatPosition());
     return value != null && value.getRow().hasCopy() ? value.getRow() : null;
+  }
+
+  private boolean mayHaveData(DeviceSync sync) {
+    RowValue<DeviceSync> value = devices.find(sync.formatPosition());
+    return value != null && (value.getRow().hasCopy() || !value.getRow().uploadHashes().isEmpty());
+  }
+
+  /** The hashes limit what a pull has confirmed, so they are those of the highest epoch. */
+  private static List<Integer> selectUploadHashes(DeviceSync known, DeviceSync sync) {
+    boolean isReplaced =
+        sync.kind() == DeviceSync.Kind.REMOVAL_CONFIRMED
+            || (sync.kind() == DeviceSync.Kind.CONFIRMED
+                && sync.accessEpoch() >= known.accessEpoch());
+    return isReplaced ? sync.uploadHashes() : known.uploadHashes();
   }
 
   private static RowValue<DeviceSync> createValue(DeviceSync sync) {

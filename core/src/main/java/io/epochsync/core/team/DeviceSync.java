@@ -1,7 +1,13 @@
 package io.epochsync.core.team;
 
 import io.epochsync.core.model.Author;
+import io.epochsync.core.model.RecordCodec;
+import io.epochsync.protocol.ByteReader;
+import io.epochsync.protocol.ByteWriter;
+import io.epochsync.protocol.MalformedDataException;
 import io.epochsync.protocol.Tag;
+import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param store null if the client names none, which counts as one store of the device
  * @param client the name and version of the client library, or null if it sends none
+ * @param uploadHashes the hash codes of the patients whose attachments the store has yet to upload.
+ *     It has confirmed no removal of theirs.
  */
 public record DeviceSync(
     String team,
@@ -17,7 +25,28 @@ public record DeviceSync(
     long accessEpoch,
     long timeMillis,
     @Nullable String store,
-    @Nullable String client) {
+    @Nullable String client,
+    List<Integer> uploadHashes)
+    implements RecordCodec.SelfEncoding {
+  public static final Function<ByteReader, DeviceSync> DECODER = DeviceSync::read;
+
+  /** Is added to the stored ordinal of the kind if {@code uploadHashes} follows. */
+  private static final int UPLOAD_FLAG = 64;
+
+  private static final RecordCodec<Author> AUTHOR_CODEC = RecordCodec.of(Author.class);
+  private static final Kind[] KINDS = Kind.values();
+
+  public DeviceSync(
+      String team,
+      Author reader,
+      Kind kind,
+      long accessEpoch,
+      long timeMillis,
+      @Nullable String store,
+      @Nullable String client) {
+    this(team, reader, kind, accessEpoch, timeMillis, store, client, List.of());
+  }
+
   /** A pull as it was logged before feature level 3. */
   public record Legacy(String team, Author reader, Kind kind, long accessEpoch, long timeMillis) {
     public DeviceSync toSync() {
@@ -27,7 +56,11 @@ public record DeviceSync(
 
   /** What a pull says about its sender. See {@link io.epochsync.protocol.PullRequest}. */
   public record Sender(
-      Author reader, @Nullable String store, @Nullable String client, boolean isErasurePending) {
+      Author reader,
+      @Nullable String store,
+      @Nullable String client,
+      boolean isErasurePending,
+      List<String> uploadPatients) {
     /** A client that names no store may keep removed text, as those of 0.1.0 and 0.2.0 do. */
     public boolean promisesErasure() {
       return store != null && !isErasurePending;
@@ -56,6 +89,55 @@ public record DeviceSync(
     REMOVAL_CONFIRMED
   }
 
+  private static DeviceSync read(ByteReader reader) {
+    String team = reader.readString();
+    Author author = AUTHOR_CODEC.read(reader);
+    int tag = reader.readBoundedInt(UPLOAD_FLAG + KINDS.length - 1);
+    if (tag % UPLOAD_FLAG >= KINDS.length) {
+      throw new MalformedDataException("unknown kind " + tag + " of a device's sync");
+    }
+    return new DeviceSync(
+        team,
+        author,
+        KINDS[tag % UPLOAD_FLAG],
+        reader.readVarint(),
+        reader.readVarint(),
+        readNullableString(reader),
+        readNullableString(reader),
+        tag < UPLOAD_FLAG ? List.of() : reader.readList(ByteReader::readInt));
+  }
+
+  /** A row of feature level 2 ends before the store. */
+  private static @Nullable String readNullableString(ByteReader reader) {
+    return reader.hasRemaining() && reader.readBoolean() ? reader.readString() : null;
+  }
+
+  @Override
+  public void write(ByteWriter writer) {
+    AUTHOR_CODEC.write(reader, writer.writeString(team));
+    writer
+        .writeVarint(kind.ordinal() + (uploadHashes.isEmpty() ? 0 : UPLOAD_FLAG))
+        .writeVarint(accessEpoch)
+        .writeVarint(timeMillis);
+    writeNullableString(store, writer);
+    writeNullableString(client, writer);
+    if (!uploadHashes.isEmpty()) {
+      writer.writeList(uploadHashes, (hash, output) -> output.writeInt(hash));
+    }
+  }
+
+  private static void writeNullableString(@Nullable String text, ByteWriter writer) {
+    writer.writeBoolean(text != null);
+    if (text != null) {
+      writer.writeString(text);
+    }
+  }
+
+  /** Returns whether the store may have an attachment of {@code patient}, whatever its epoch. */
+  public boolean mayHaveUpload(String patient) {
+    return uploadHashes.contains(patient.hashCode());
+  }
+
   /** Returns its position in the registry. A space sorts before every character of an ID. */
   public String formatPosition() {
     return formatDevicePosition(reader) + (store == null ? "" : " " + store);
@@ -66,7 +148,7 @@ public record DeviceSync(
   }
 
   DeviceSync withoutStore() {
-    return new DeviceSync(team, reader, kind, accessEpoch, timeMillis, null, client);
+    return new DeviceSync(team, reader, kind, accessEpoch, timeMillis, null, client, uploadHashes);
   }
 
   /** Returns false if the store has removed the team. */

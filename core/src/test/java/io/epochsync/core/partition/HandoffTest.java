@@ -1,6 +1,7 @@
 package io.epochsync.core.partition;
 
 import static io.epochsync.core.testing.MarkerScanner.createMarkedField;
+import static io.epochsync.core.testing.TestCluster.EAST;
 import static io.epochsync.core.testing.TestCluster.NORTH;
 import static io.epochsync.core.testing.TestCluster.NURSE;
 import static io.epochsync.core.testing.TestCluster.SOUTH;
@@ -12,7 +13,9 @@ import io.epochsync.core.command.Authority;
 import io.epochsync.core.command.Command;
 import io.epochsync.core.command.CommandResult;
 import io.epochsync.core.command.WriteOutcome;
+import io.epochsync.core.message.EncodedMessage;
 import io.epochsync.core.message.HandoffKey;
+import io.epochsync.core.message.Message;
 import io.epochsync.core.model.TeamRef;
 import io.epochsync.core.patient.Handoff;
 import io.epochsync.core.patient.HandoffContent;
@@ -60,6 +63,27 @@ final class HandoffTest {
 
     assertThat(readRecordIds()).containsExactlyInAnyOrder("chart", "visit");
     assertThat(listPatientRows(source)).isEmpty();
+  }
+
+  @Test
+  void mirrorWithAnotherVersionRefusesTheLastChunk() {
+    cluster.assignPatient("p1", NORTH, SOUTH);
+    startHandoff(SOUTH);
+    // A partition that has lost the move of the home still sends its changes.
+    Message change =
+        new Message.Mirror(
+            SOUTH.name(), "p1", 3, "nurse", 0, Operations.of(Operation.create("note")));
+    long sequence = destination.getPartition().getAppliedSequence(EAST.partition()) + 1;
+    cluster.commitCommand(
+        SOUTH.partition(),
+        new Command.Deliver(
+            EAST.partition(), sequence, List.of(EncodedMessage.encodeFragment(change))));
+    List<Command.StageChunk> chunks = exportChunks(40);
+
+    chunks.forEach(this::stageChunk);
+
+    assertThat(stageChunk(chunks.getLast())).isEqualTo(chunks.size() - 1);
+    assertThat(cluster.getTeam(SOUTH).findCopy("p1").getVersion()).isEqualTo(3);
   }
 
   @Test

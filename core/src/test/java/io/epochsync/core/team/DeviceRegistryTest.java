@@ -20,6 +20,7 @@ final class DeviceRegistryTest {
   private final TestCluster cluster = new TestCluster();
   private final TestReplica replica = cluster.getLeader(NORTH);
   private final TestReader reader = cluster.createReader(NORTH);
+  private List<String> uploadPatients = List.of();
 
   @Test
   void onlyAnAuthenticCursorConfirmsARemoval() {
@@ -147,6 +148,33 @@ final class DeviceRegistryTest {
   }
 
   @Test
+  void keepsThePatientsWithUploadsOfTheHighestConfirmation() {
+    cluster.assignPatient("p1", NORTH);
+    reader.pullAll();
+    StartPosition beforeLoss = new StartPosition.At(reader.getCursor());
+    cluster.assignPatient("p1");
+    reader.pullAll();
+    uploadPatients = List.of("p1");
+    recordPull(new StartPosition.At(reader.getCursor()));
+
+    uploadPatients = List.of();
+    recordPull(beforeLoss);
+    recordPull(STORE, true, new StartPosition.At(reader.getCursor()));
+    recordPull(new StartPosition.Beginning());
+    assertThat(reloadEpochs()).containsExactly(2L);
+    assertThat(hasUpload("p1")).isTrue();
+
+    cluster.setMembership(NORTH, NURSE, false);
+    uploadPatients = List.of("p1");
+    recordPull(new StartPosition.Beginning());
+    assertThat(reloadEpochs()).isEmpty();
+    assertThat(hasUpload("p1")).isTrue();
+    uploadPatients = List.of();
+    recordPull(new StartPosition.Beginning());
+    assertThat(hasUpload("p1")).isFalse();
+  }
+
+  @Test
   void deviceCannotFillTheRegistryWithStores() {
     IntStream.range(0, 300)
         .forEach(index -> recordPull("store" + index, false, new StartPosition.Beginning()));
@@ -169,9 +197,17 @@ final class DeviceRegistryTest {
     return PullClassifier.describePull(
         cluster.getLeader(NORTH).getPartition(),
         cluster.getTeam(NORTH),
-        new DeviceSync.Sender(NURSE, store, null, isErasurePending),
+        new DeviceSync.Sender(NURSE, store, null, isErasurePending, uploadPatients),
         position,
         cluster.getTimeMillis());
+  }
+
+  private boolean hasUpload(String patient) {
+    return cluster
+        .getTeam(NORTH)
+        .getDeviceRegistry()
+        .streamDevicesAfter("")
+        .anyMatch(store -> store.mayHaveUpload(patient));
   }
 
   private List<Long> reloadEpochs() {

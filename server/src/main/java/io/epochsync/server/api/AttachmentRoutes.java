@@ -58,7 +58,7 @@ final class AttachmentRoutes {
             (request, channel) ->
                 sendChunk(
                     request,
-                    getService().prepareDownload(request.getCaller(), getAddress(request)),
+                    service.get().prepareDownload(request.getCaller(), getAddress(request)),
                     channel),
             Permission.DEVICE),
         Route.create(
@@ -77,33 +77,38 @@ final class AttachmentRoutes {
   private CompletableFuture<byte[]> readListedDescriptor(Request request) {
     Address address = getAddress(request);
     return address.key() == null && !request.getCaller().isAdministrator()
-        ? getService().prepareDownload(request.getCaller(), address).thenApply(Download::descriptor)
+        ? service
+            .get()
+            .prepareDownload(request.getCaller(), address)
+            .thenApply(Download::descriptor)
         : readUploadDescriptor(request);
   }
 
   private CompletableFuture<byte[]> readUploadDescriptor(Request request) {
-    return getService().readUploadDescriptor(request.getCaller(), getAddress(request));
+    return service.get().readUploadDescriptor(request.getCaller(), getAddress(request));
   }
 
   private CompletableFuture<Download> prepareReview(Request request) {
-    return getService()
+    return service
+        .get()
         .prepareReview(
             requireNonNull(request.principal()).findReviewer(Permission.READ), getAddress(request));
   }
 
+  /** A 404 does not depend on the file store, because it makes a tablet erase purged bytes. */
   private CompletableFuture<Response> listChunks(
       Request request, CompletableFuture<byte[]> lookup) {
-    FileServices store = requireFiles();
     return lookup.thenCompose(
-        descriptor ->
-            store.attachmentCalls.runCall(
-                () -> {
-                  Location location = findLocation(request, descriptor);
-                  return Response.createDocument(
+        descriptor -> {
+          Location location = findLocation(request, descriptor);
+          FileServices store = requireFiles();
+          return store.attachmentCalls.runCall(
+              () ->
+                  Response.createDocument(
                       new Listing(
                           location.descriptor().chunkHashes().size(),
-                          store.attachments.listChunks(location)));
-                }));
+                          store.attachments.listChunks(location))));
+        });
   }
 
   private CompletableFuture<Response> uploadChunk(Request request) {
@@ -197,11 +202,6 @@ final class AttachmentRoutes {
                       store.attachments.permitDeletion(historyId);
                       return Response.createDocument(Map.of("isEnabled", true));
                     }));
-  }
-
-  private AttachmentService getService() {
-    requireFiles();
-    return service.get();
   }
 
   /** The status makes tablets keep their bytes and try again. */

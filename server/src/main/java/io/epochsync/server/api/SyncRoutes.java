@@ -247,16 +247,14 @@ final class SyncRoutes {
     return request.getCaller().withClient(client);
   }
 
-  private static List<String> parsePriorityPatients(Parameters body) {
-    if (!body.hasMember("priorityPatients")) {
+  private static List<String> parsePatients(Parameters body, String member, int maxCount) {
+    if (!body.hasMember(member)) {
       return List.of();
     }
-    List<String> patients =
-        body.getIdentifiersWithDuplicates("priorityPatients", Limits.MAX_PRIORITY_PATIENTS);
+    List<String> patients = body.getIdentifiersWithDuplicates(member, maxCount);
     if (patients.isEmpty() || new HashSet<>(patients).size() < patients.size()) {
       throw new ApiException(
-          ErrorCode.INVALID_REQUEST,
-          "priorityPatients must have at least one ID, and no duplicate");
+          ErrorCode.INVALID_REQUEST, member + " must have at least one ID, and no duplicate");
     }
     return patients;
   }
@@ -273,6 +271,7 @@ final class SyncRoutes {
             "isErasurePending",
             "isSinglePage",
             "priorityPatients",
+            "uploadPatients",
             "user",
             "device");
     Caller caller = identifyReader(request, body);
@@ -303,7 +302,8 @@ final class SyncRoutes {
             body.hasMember("store") ? body.getIdentifier("store") : null,
             body.getFlag("isErasurePending"),
             body.getFlag("isSinglePage"),
-            parsePriorityPatients(body));
+            parsePatients(body, "priorityPatients", Limits.MAX_PRIORITY_PATIENTS),
+            parsePatients(body, "uploadPatients", Limits.MAX_UPLOAD_PATIENTS));
     if (pull.hasPriorityPatients()
         && (pull.follow() || pull.fromHead() || pull.waitSeconds() > 0)) {
       throw new ApiException(

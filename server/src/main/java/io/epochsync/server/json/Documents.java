@@ -106,6 +106,8 @@ public final class Documents {
     output.writeSymbol(']').writeName("capabilities").writeSymbol('[');
     return output
         .writeString(PullRequest.PRIORITY_CAPABILITY)
+        .writeSeparator()
+        .writeString(PullRequest.UPLOAD_CAPABILITY)
         .writeSymbol(']')
         .writeSymbol('}')
         .toByteArray();

@@ -42,7 +42,8 @@ class PriorityPullTest {
   @Test
   void teamListNamesTheCapability() throws Exception {
     JsonNode teams = node.callSuccessfully("GET /v1/teams", "", node.createDeviceToken("a", "b"));
-    assertThat(teams.get("capabilities").toString()).isEqualTo("[\"priorityPatients\"]");
+    assertThat(teams.get("capabilities").toString())
+        .isEqualTo("[\"priorityPatients\",\"uploadPatients\"]");
   }
 
   @Test

@@ -355,11 +355,12 @@ public final class DeviceConfirmations {
             .toList();
     return new Response(
         visited.stream()
-            .filter(DeviceSync::hasCopy)
+            .filter(device -> device.hasCopy() || device.mayHaveUpload(query.patient))
             .filter(
                 device ->
                     includesAll
-                        || device.accessEpoch() < Math.max(requiredEpoch, restoreEpoch)
+                        || (device.mayHaveUpload(query.patient) ? 0 : device.accessEpoch())
+                            < Math.max(requiredEpoch, restoreEpoch)
                         || (includesDenied && team.findDenial(device.reader()) != null))
             .toList(),
         visited.size() < MAX_VISITED_DEVICES ? null : visited.getLast().formatPosition());

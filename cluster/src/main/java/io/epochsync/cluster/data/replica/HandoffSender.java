@@ -449,8 +449,17 @@ public final class HandoffSender {
           Futures.onComplete(
               loop,
               Futures.callAll(batch, chunk -> stageChunk(recipient, chunk)),
-              results -> sendBatch(findNextIndex(results)),
+              results -> continueTransfer(batch, findNextIndex(results)),
               this::fail);
+        }
+      }
+
+      private void continueTransfer(List<ContentChunk> batch, @Nullable Integer nextIndex) {
+        if (nextIndex != null && nextIndex == batch.getFirst().index()) {
+          String team = recipient.team().name();
+          fail(new UnavailableException("team " + team + " has refused chunk " + nextIndex));
+        } else {
+          sendBatch(nextIndex);
         }
       }
 

@@ -193,7 +193,11 @@ final class PullSession implements GatedTransmission.Sender {
 
   private DeviceSync.Sender createSender() {
     return new DeviceSync.Sender(
-        reader, pull.request().store(), pull.caller().client(), pull.request().isErasurePending());
+        reader,
+        pull.request().store(),
+        pull.caller().client(),
+        pull.request().isErasurePending(),
+        pull.request().uploadPatients());
   }
 
   boolean isOpen() {
