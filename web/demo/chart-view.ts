@@ -1,9 +1,11 @@
+import { ATTACHMENT_FIELD } from '#console/attachment-preview.js';
 import { formatCount } from '#console/format.js';
 import { renderActionButton, renderAlert, renderBadge } from '#console/view.js';
 import type { JsonText, PatientView } from '@epochsync/client';
 import { html } from 'lit-html';
 import { repeat } from 'lit-html/directives/repeat.js';
 import { openNoteForm } from './note-form.js';
+import { renderPhoto } from './photos.js';
 import { describeFreshness } from './sync-status.js';
 import type { Tablet } from './tablet.js';
 import { getText } from './texts.js';
@@ -16,7 +18,7 @@ const TIME_OPTIONS = {
   minute: '2-digit',
 } as const;
 
-/** Renders the notes of `patient`, after the held and rejected writes that they do not include. */
+/** Renders the notes and photos of `patient`, after the held and rejected writes that they do not include. */
 export function renderChart(tablet: Tablet, patient: string): unknown {
   const view = tablet.views.get(patient);
   const writes = tablet.writes.filter((write) => write.patient === patient && write.result);
@@ -68,20 +70,21 @@ function renderNotes(tablet: Tablet, { patient, version, records }: PatientView)
         text,
         isModified: false,
       });
+    const photo = renderPhoto(tablet, patient, record, fields);
     return html`<li>
-      <p class="text">${text}</p>
+      ${photo ?? html`<p class="text">${text}</p>`}
       <div class="actions">
         <p class="hint">
           ${getText(fields, 'author')}, ${formatTime(fields, 'writtenAt')}
           ${editor && `· edited by ${editor}, ${formatTime(fields, 'editedAt')}`}
           ${queuedRecords.includes(record) ? renderBadge('info', 'Queued') : ''}
         </p>
-        ${renderActionButton('Edit', startEdit, { isDisabled: hasUnsavedText })}
+        ${photo ? '' : renderActionButton('Edit', startEdit, { isDisabled: hasUnsavedText })}
       </div>
     </li>`;
   };
   const notes = [...records]
-    .filter(([, fields]) => fields.has('note'))
+    .filter(([, fields]) => fields.has('note') || fields.has(ATTACHMENT_FIELD))
     .sort(([, left], [, right]) =>
       getText(right, 'writtenAt').localeCompare(getText(left, 'writtenAt')),
     );

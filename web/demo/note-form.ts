@@ -3,6 +3,7 @@ import { renderActionButton, renderAlert } from '#console/view.js';
 import { html, nothing } from 'lit-html';
 import { live } from 'lit-html/directives/live.js';
 import type { Draft, Drafts } from './drafts.js';
+import { renderPhotoButton } from './photos.js';
 import type { Tablet } from './tablet.js';
 
 /** Shows `draft` in the form, and focuses it. */
@@ -45,7 +46,7 @@ export function renderNoteForm(tablet: Tablet, patient: string): unknown {
     ></textarea>
     <div class="actions">
       <label class="hint" for=${inputId}>${kind} note for ${patient}</label>
-      ${isEdit || draft.text ? renderActionButton('Cancel', () => cancelDraft(drafts, draft)) : ''}
+      ${isEdit || draft.text ? renderActionButton('Cancel', () => cancelDraft(drafts, draft)) : renderPhotoButton(tablet, patient)}
       <button class="primary" aria-disabled=${!canSave}>Save</button>
     </div>
   </form>`;

@@ -3,7 +3,7 @@ const ROUND_TRIP_MILLIS = 150;
 /** The responses of one link take turns after this many bytes. */
 const SLICE_BYTES = 4096;
 
-/** Returns a `fetch` whose responses have a round trip of 150 ms and share 1 Mbit/s while `isSlow()`. */
+/** Returns a `fetch` with a round trip of 150 ms and 1 Mbit/s each way while `isSlow()`. */
 export function createLinkFetch(
   isSlow: () => boolean,
 ): (url: string, request: RequestInit) => Promise<Response> {
@@ -25,7 +25,8 @@ export function createLinkFetch(
   };
   return async (url, request) => {
     if (isSlow()) {
-      await sleep(ROUND_TRIP_MILLIS);
+      const uploadBytes = request.body instanceof Uint8Array ? request.body.length : 0;
+      await sleep(ROUND_TRIP_MILLIS + uploadBytes / BYTES_PER_MILLISECOND);
     }
     const response = await fetch(url, request);
     return response.ok && response.body

@@ -2,6 +2,7 @@ import { formatCount } from '#console/format.js';
 import type { Severity } from '#console/view.js';
 import type { Notice, SyncClient } from '@epochsync/client';
 import type { StoredValue } from './stored-value.js';
+import type { Tablet } from './tablet.js';
 import { capitalizeWord, explainResult, isCopied, STATUS_SEVERITIES } from './texts.js';
 
 export interface LogEntry {
@@ -51,14 +52,11 @@ export function logWithdrawal(log: StoredValue<readonly LogEntry[]>, patient: st
 }
 
 /**
- * Explains each event of `client` in `log`, newest first. Entries name patients by ID only, so the
+ * Explains each event of `client` in the tablet's log, newest first. Entries name patients by ID only, so the
  * log keeps nothing of a removed patient's data.
  */
-export function attachSyncLog(
-  client: SyncClient,
-  log: StoredValue<readonly LogEntry[]>,
-  isBeingReplaced: (key: string) => boolean,
-): void {
+export function attachSyncLog(client: SyncClient, tablet: Tablet): void {
+  const { log } = tablet;
   // The errors of an earlier page are outdated, and include the requests that its unloading has aborted.
   log.setValue(log.getValue().filter(({ label }) => label !== 'Error'));
   const addEntry = addLogEntry.bind(undefined, log);
@@ -73,10 +71,10 @@ export function attachSyncLog(
     }
   });
   client.addListener('result', ({ mutation, result }) => {
-    const text = explainResult(mutation.patient, result);
+    const text = explainResult(tablet.getWriteKind(mutation.key), mutation.patient, result);
     if (isCopied(result)) {
       addEntry('success', 'Copied', text);
-    } else if (result.reason === 'discarded' && isBeingReplaced(mutation.key)) {
+    } else if (result.reason === 'discarded' && tablet.isBeingReplaced(mutation.key)) {
       logWithdrawal(log, mutation.patient);
     } else {
       addEntry(
@@ -84,6 +82,15 @@ export function attachSyncLog(
         capitalizeWord(result.status),
         text,
         result.reason,
+      );
+    }
+  });
+  client.addListener('upload', ({ upload, storedBytes }) => {
+    if (upload.failure === undefined && storedBytes === upload.size) {
+      addEntry(
+        'success',
+        'Uploaded',
+        `The server has the bytes of the photo for ${upload.patient}.`,
       );
     }
   });

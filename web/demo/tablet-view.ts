@@ -6,6 +6,7 @@ import { repeat } from 'lit-html/directives/repeat.js';
 import { renderChart } from './chart-view.js';
 import { renderNoteForm } from './note-form.js';
 import { renderPatientList } from './patient-list.js';
+import { renderUploads } from './photos.js';
 import type { LogEntry } from './sync-log.js';
 import { renderProgress } from './sync-status.js';
 import type { Tablet } from './tablet.js';
@@ -47,7 +48,7 @@ export function renderTablet(tablet: Tablet): unknown {
     </div>
     <footer tabindex="0">
       <ul aria-label="Unapplied writes">
-        ${renderWrites(tablet, otherWrites)}
+        ${renderWrites(tablet, otherWrites)} ${renderUploads(tablet)}
       </ul>
       <h3>Sync log</h3>
       <ol class="log" aria-label="Sync log" aria-live="polite">

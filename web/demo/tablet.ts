@@ -1,4 +1,5 @@
 import { formatError } from '#console/format.js';
+import { IMAGE_TYPES } from '#console/image-preview.js';
 import { Poller } from '#console/poller.js';
 import { updatePage } from '#console/view.js';
 import { openIndexedDbStore, SyncClient, UnverifiedWritesError } from '@epochsync/client';
@@ -8,6 +9,7 @@ import type {
   PatientView,
   QueuedMutation,
   TeamStatus,
+  Upload,
 } from '@epochsync/client';
 import type { DemoConfig, TabletConfig } from './config.js';
 import { Drafts } from './drafts.js';
@@ -21,6 +23,7 @@ import { getText } from './texts.js';
 
 const REFRESH_INTERVAL_MILLIS = 2000;
 const CALL_TIMEOUT_MILLIS = 10_000;
+const MAX_PHOTO_KEY_COUNT = 100;
 /** A page advances the progress bar, and takes 1 s on the slow link. */
 const MAX_PAGE_BYTES = 128 << 10;
 
@@ -35,6 +38,7 @@ export class Tablet {
   /** Those of the patients that are listed or selected, or that have a draft or a write. */
   views: ReadonlyMap<string, PatientView> = new Map();
   writes: readonly QueuedMutation[] = [];
+  uploads: readonly Upload[] = [];
   /** Whether a page has arrived since the tablet was last switched online. */
   hasReconnected = false;
   status: TeamStatus | undefined;
@@ -43,6 +47,8 @@ export class Tablet {
   isSaving = false;
   errorText = '';
   private readCount = 0;
+  /** A write whose patient is lost no longer shows what it had. */
+  private readonly photoKeys: StoredValue<readonly string[]>;
   private readonly awaitingWrites = new Poller(() => this.fetchAwaitingWrites());
 
   private constructor(
@@ -55,6 +61,7 @@ export class Tablet {
     this.selectedPatient = new StoredValue<string | null>(`${storeName}/selection`, null);
     this.drafts = new Drafts(`${storeName}/drafts`, []);
     this.log = new StoredValue<readonly LogEntry[]>(`${storeName}/log`, []);
+    this.photoKeys = new StoredValue<readonly string[]>(`${storeName}/photo-keys`, []);
     this.finder = new PatientFinder(client, demo.schedule, (error) => {
       if (error) {
         addLogEntry(this.log, 'error', 'Error', formatError(error));
@@ -62,8 +69,8 @@ export class Tablet {
       updatePage();
       void this.readStore();
     });
-    attachSyncLog(client, this.log, (key) => this.isBeingReplaced(key));
-    for (const name of ['change', 'result', 'notice', 'progress'] as const) {
+    attachSyncLog(client, this);
+    for (const name of ['change', 'result', 'notice', 'progress', 'upload'] as const) {
       client.addListener(name, () => void this.readStore());
     }
     client.addListener('progress', () => (this.hasReconnected = true));
@@ -207,6 +214,48 @@ export class Tablet {
     }
   }
 
+  attachPhoto(patient: string, file: File): Promise<void> {
+    return this.runAction(async () => {
+      if (!IMAGE_TYPES.includes(file.type)) {
+        throw new Error(
+          `The file has the type '${file.type}', expected one of ${IMAGE_TYPES.join(', ')}.`,
+        );
+      }
+      const record = `photo-${crypto.randomUUID()}`;
+      const set = { author: this.config.user, writtenAt: new Date().toISOString() };
+      const bytes = new Uint8Array(await file.arrayBuffer());
+      const key = await this.client.write({
+        patient,
+        operations: [{ op: 'create', record, set }],
+        attachments: [{ record, mediaType: file.type, bytes }],
+      });
+      this.photoKeys.setValue([key, ...this.photoKeys.getValue()].slice(0, MAX_PHOTO_KEY_COUNT));
+    });
+  }
+
+  /** An own photo needs no server until it is uploaded. */
+  async downloadPhoto(patient: string, record: string): Promise<Uint8Array<ArrayBuffer>> {
+    if (!this.uploads.some((upload) => upload.record === record)) {
+      this.requireOnline();
+    }
+    const photo = await this.client.downloadAttachment(patient, record);
+    if (!photo) {
+      throw new Error('The photo is no longer in the chart.');
+    }
+    return new Uint8Array(photo.bytes);
+  }
+
+  dismissUpload(key: string): Promise<void> {
+    return this.runAction(async () => {
+      await this.client.dismissUpload(key);
+      await this.readStore();
+    });
+  }
+
+  getWriteKind(key: string): 'note' | 'photo' {
+    return this.photoKeys.getValue().includes(key) ? 'photo' : 'note';
+  }
+
   dismissWrite(key: string): Promise<void> {
     return this.runAction(async () => {
       await this.client.dismissWrite(key);
@@ -244,11 +293,15 @@ export class Tablet {
       : undefined;
   }
 
-  /** Throws while the tablet is switched offline, because the browser still reaches the server then. */
-  private createCallOptions(): { signal: AbortSignal } {
+  /** The browser still reaches the server while the tablet is switched offline. */
+  private requireOnline(): void {
     if (!this.isOnline.getValue()) {
       throw new Error('This needs the server, and the tablet is offline.');
     }
+  }
+
+  private createCallOptions(): { signal: AbortSignal } {
+    this.requireOnline();
     return { signal: AbortSignal.timeout(CALL_TIMEOUT_MILLIS) };
   }
 
@@ -304,6 +357,7 @@ export class Tablet {
     const { client } = this;
     const readNumber = ++this.readCount;
     const writes = await client.listWrites();
+    const uploads = await client.listUploads();
     const patients = new Set([
       ...this.finder.visitTimes.keys(),
       ...this.finder.listPatients(),
@@ -316,6 +370,7 @@ export class Tablet {
     if (readNumber === this.readCount) {
       this.views = new Map(views.flatMap((view) => (view ? [[view.patient, view]] : [])));
       this.writes = writes.filter((write) => !isDiscarded(write));
+      this.uploads = uploads;
       this.drafts.eraseDrafts(({ patient, isModified }) => !isModified && !this.views.has(patient));
       const firstVisit = [...this.finder.visitTimes.keys()].find((patient) =>
         this.views.has(patient),

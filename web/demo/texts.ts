@@ -30,16 +30,16 @@ export function isCopied({ reason, detail }: MutationResult): boolean {
   return reason === 'discarded' && detail !== undefined;
 }
 
-export function explainResult(patient: string, result: MutationResult): string {
+export function explainResult(kind: string, patient: string, result: MutationResult): string {
   if (isCopied(result)) {
-    return `The note for ${patient} was entered in the chart under a reviewer's name.`;
+    return `The ${kind} for ${patient} was entered in the chart under a reviewer's name.`;
   }
   const { status, reason } = result;
   const explanation =
     status === 'applied'
       ? 'is saved on the server.'
       : (RESULT_EXPLANATIONS[reason ?? ''] ?? `is not in the chart (${reason ?? status}).`);
-  return `The note for ${patient} ${explanation}`;
+  return `The ${kind} for ${patient} ${explanation}`;
 }
 
 /** Returns the string value of the field `name`, or an empty string. */

@@ -16,24 +16,24 @@ export function renderWrites(tablet: Tablet, writes: readonly QueuedMutation[]):
   );
 }
 
-function formatTitle({ patient, result }: QueuedMutation): string {
-  return `${capitalizeWord(result?.status ?? 'queued')}: note for ${patient}`;
+function formatTitle(tablet: Tablet, { key, patient, result }: QueuedMutation): string {
+  return `${capitalizeWord(result?.status ?? 'queued')}: ${tablet.getWriteKind(key)} for ${patient}`;
 }
 
 function renderWrite(tablet: Tablet, write: QueuedMutation): unknown {
   const { patient, operations, result } = write;
   return html`<li class="write ${STATUS_SEVERITIES[result?.status ?? 'queued']}">
-    <strong>${formatTitle(write)}</strong>
+    <strong>${formatTitle(tablet, write)}</strong>
     <p class="text">${getText(operations[0]?.set, 'note')}</p>
     ${
       result &&
-      html`<p class="hint">${explainResult(patient, result)}</p>
+      html`<p class="hint">${explainResult(tablet.getWriteKind(write.key), patient, result)}</p>
         ${renderResolution(tablet, write) ?? renderDismissal(tablet, write, result)}`
     }
   </li>`;
 }
 
-/** Returns undefined unless `write` is being replaced, or is held and the tablet still has its patient and its text. */
+/** Returns undefined unless `write` is being replaced, or is a held note and the tablet still has its patient and its text. */
 function renderResolution(tablet: Tablet, write: QueuedMutation): unknown {
   const { key, patient, operations, result } = write;
   const [operation] = operations;
@@ -41,7 +41,7 @@ function renderResolution(tablet: Tablet, write: QueuedMutation): unknown {
   if (tablet.isBeingReplaced(key)) {
     return html`<p class="hint">Your edit replaces it as soon as the server answers.</p>`;
   }
-  if (result?.status !== 'held' || !view || !operation) {
+  if (result?.status !== 'held' || !view || !operation?.set.has('note')) {
     return undefined;
   }
   const currentFields = view.records.get(operation.record);
@@ -62,7 +62,7 @@ function renderResolution(tablet: Tablet, write: QueuedMutation): unknown {
 }
 
 function confirmWithdrawal(tablet: Tablet, write: QueuedMutation): void {
-  const title = formatTitle(write);
+  const title = formatTitle(tablet, write);
   const run = async () => {
     await tablet.withdrawWrite(write);
     return { title, content: renderAlert('success', 'Withdrawn. The chart is unchanged.') };
@@ -78,8 +78,8 @@ function renderDismissal(tablet: Tablet, write: QueuedMutation, result: Mutation
   const run = () => tablet.dismissWrite(write.key).then(() => undefined);
   const confirmDismissal = (): void =>
     showStep({
-      title: formatTitle(write),
-      content: explainResult(write.patient, result),
+      title: formatTitle(tablet, write),
+      content: explainResult(tablet.getWriteKind(write.key), write.patient, result),
       actions: [{ label: 'Erase it from this tablet', className: 'danger', run }],
     });
   return html`<div class="actions">${renderActionButton('Dismiss', confirmDismissal)}</div>`;

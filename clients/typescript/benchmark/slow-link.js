@@ -23,7 +23,7 @@ const { values: options } = parseArgs({
   options: {
     patients: { type: 'string', default: '1500,6000' },
     platforms: { type: 'string', default: Object.keys(LAUNCHERS).join() },
-    measures: { type: 'string', default: 'priority,encryption,stall,queries' },
+    measures: { type: 'string', default: 'priority,encryption,stall,watch,queries' },
     runs: { type: 'string', default: '3' },
     seed: { type: 'string', default: '1' },
     encrypted: { type: 'boolean', default: false },
@@ -129,6 +129,28 @@ function measureStall(run) {
   });
 }
 
+/** Times a sync of the Java client without and with a watch. The CPU time includes a query after it. */
+async function measureWatch(run) {
+  const figures = {};
+  const { query, expected } = run.team.createVisitQuery();
+  for (const name of run.platform === 'Java' ? ['without a watch', 'with a watch'] : []) {
+    const storeDirectory = join(directory, 'copy');
+    cpSync(run.storeDirectory, storeDirectory, { recursive: true });
+    await runApplication({ ...run, storeDirectory }, async (runCommand) => {
+      await runCommand('query', query);
+      if (name === 'with a watch') {
+        await runCommand('watchQuery', query);
+      }
+      const startCpuMillis = await runCommand('readCpuMillis');
+      figures[`sync ${name}`] = await runSync(runCommand);
+      assert.deepEqual((await runCommand('query', query)).rows, expected);
+      figures[`CPU ${name}`] = (await runCommand('readCpuMillis')) - startCpuMillis;
+    });
+    rmSync(storeDirectory, { recursive: true });
+  }
+  return figures;
+}
+
 /** Times queries after a start, and checks their rows. */
 function measureQueries(run) {
   const { team } = run;
@@ -200,7 +222,12 @@ async function measureTeam(patientCount) {
   });
   await syncStores();
   await team.createBacklog();
-  await measureStage(`${patientCount}, after 72 hours`, team, catchUpMeasures, getSyncedDirectory);
+  await measureStage(
+    `${patientCount}, after 72 hours`,
+    team,
+    { ...catchUpMeasures, watch: measureWatch },
+    getSyncedDirectory,
+  );
   await syncStores();
   await measureStage(
     `${patientCount}, current`,

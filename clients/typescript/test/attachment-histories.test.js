@@ -1,5 +1,5 @@
 // Runs seeded histories of attachments, interrupted uploads, moves, revokes, reviews, purges and a restore
-// on a real cluster. SEED and SEED_COUNT select others.
+// on a real cluster, each with a Java and a TypeScript client. SEED and SEED_COUNT select others.
 import assert from 'node:assert/strict';
 import { existsSync, readdirSync } from 'node:fs';
 import { createHash } from 'node:crypto';
@@ -9,6 +9,8 @@ import { SyncClient } from '@epochsync/client';
 import { openSqliteStore } from '@epochsync/client/sqlite';
 import { TestCluster, waitUntil } from './support/cluster.js';
 import { createTemporaryDirectory, findTextInFiles } from './support/files.js';
+import { openJavaClient } from './support/java-attachment-client.js';
+import { JavaProcess } from './write-rules/java-process.js';
 import { Random } from './write-rules/random.js';
 
 const FIRST_SEED = Number(process.env.SEED ?? 1);
@@ -16,15 +18,16 @@ const SEED_COUNT = Number(process.env.SEED_COUNT ?? 6);
 const STEP_COUNT = 30;
 const CHUNK_BYTES = 256 << 10;
 
-let cluster;
+let cluster, javaProcess;
 
 before(async () => {
   process.env.EPOCHSYNC_CONFIG_FILES_POLL_SECONDS = '1';
   process.env.EPOCHSYNC_CONFIG_FILES_DELETION_DELAY_SECONDS = '0';
   cluster = await TestCluster.start();
+  javaProcess = new JavaProcess();
 });
 
-after(() => cluster?.stop());
+after(() => Promise.all([javaProcess?.stop(), cluster?.stop()]));
 
 /** Two teams, each with one nurse, and the patients that move between them. */
 class History {
@@ -59,10 +62,21 @@ class History {
 
   async openTablet(tablet) {
     await tablet.client?.close();
+    const createToken = () => cluster.createToken({ sub: tablet.user, device: 'tablet' });
+    const path = join(tablet.directory, 'store.db');
+    if (tablet === this.tablets[0]) {
+      tablet.client = await openJavaClient(javaProcess, {
+        url: cluster.adminUrl,
+        token: createToken(),
+        path,
+        ...(this.failsUploads && { uploadFailureSeed: this.seed + this.steps.length }),
+      });
+      return;
+    }
     tablet.client = await SyncClient.open({
       baseUrls: cluster.urls,
-      getToken: () => cluster.createToken({ sub: tablet.user, device: 'tablet' }),
-      store: await openSqliteStore(join(tablet.directory, 'store.db')),
+      getToken: createToken,
+      store: await openSqliteStore(path),
       initialDelayMillis: 5,
       fetch: (url, request) =>
         request.method === 'PUT' &&
@@ -83,7 +97,7 @@ class History {
       const step = this.random.pickElement(
         this.isLost
           ? tabletSteps
-          : [...tabletSteps, 'move', 'move', 'changeMembership', 'review', 'purge'],
+          : [...tabletSteps, 'move', 'move', 'changeMembership', 'review', 'purge', 'purgeWrite'],
       );
       const [tablet, patient] = [
         this.random.pickElement(this.tablets),
@@ -119,15 +133,31 @@ class History {
     const bytes = new Uint8Array(
       Buffer.alloc(this.random.pickElement([100, CHUNK_BYTES, 2 * CHUNK_BYTES + 1]), marker),
     );
+    const wasVisible = !!(await tablet.client.getPatient(patient));
     const key = await tablet.client.write({
       patient,
       attachments: [{ record, mediaType: 'image/png', bytes }],
     });
-    this.attachments.push({ patient, record, key, marker, bytes, tablet });
+    this.attachments.push({ patient, record, key, marker, bytes, tablet, wasVisible });
   }
 
-  sync({ client }) {
-    return client.sync();
+  async sync(tablet) {
+    await tablet.client.sync();
+    await this.checkConfirmations(tablet);
+  }
+
+  /** A purge lists each tablet, also a revoked one, whose files have a photo that it took of a visible patient. */
+  async checkConfirmations(tablet) {
+    for (const { purge, patient, record } of this.purges) {
+      const markers = this.attachments
+        .filter((other) => other.tablet === tablet && other.wasVisible && other.patient === patient)
+        .filter((other) => [undefined, other.record].includes(record))
+        .map(({ marker }) => marker);
+      const { pendingDevices } = await cluster.sendRequest('GET', `/v1/admin/purges/${purge}`);
+      if (markers.length > 0 && !pendingDevices.some(({ user }) => user === tablet.user)) {
+        assert.equal(findTextInFiles(tablet.directory, markers), undefined);
+      }
+    }
   }
 
   async download(tablet, patient) {
@@ -137,7 +167,7 @@ class History {
     const content =
       attachment &&
       (await tablet.client.downloadAttachment(patient, attachment.record).catch((error) => {
-        assert.ok(['attachment_pending', 'forbidden', 'not_found'].includes(error.code), error);
+        assert.match(error.code ?? error.message, /attachment_pending|forbidden|not_found/);
       }));
     if (content) {
       assert.deepEqual(content.bytes, attachment.bytes);
@@ -188,6 +218,33 @@ class History {
     }
   }
 
+  /** Discards and purges a held write. A reviewer copies half of them into the chart first. */
+  async purgeWrite() {
+    const held = [];
+    for (const patient of this.patients.filter((patient) => !this.isPurged({ patient }))) {
+      held.push(...(await cluster.sendRequest('GET', `/v1/admin/held?patient=${patient}`)).held);
+    }
+    const write = this.random.pickElement(held);
+    const attachment = this.attachments.find(({ key }) => key === write?.key);
+    if (!attachment || this.isPurged(attachment)) {
+      return;
+    }
+    const { patient, key } = attachment;
+    if (!(await sendAsAdmin('POST', `patients/${patient}/held/${key}/discard`)).ok) {
+      return;
+    }
+    attachment.isWritePurged = this.random.pickElement([true, false]);
+    if (!attachment.isWritePurged) {
+      const { operations } = await cluster.sendRequest(
+        'GET',
+        `/v1/admin/patients/${patient}/held/${key}`,
+      );
+      await cluster.pushEdits([{ patient, operations }]);
+    }
+    await cluster.sendRequest('POST', '/v1/admin/purges', { scope: 'write', patient, key });
+    this.steps.push(`(${attachment.isWritePurged ? 'purged' : 'copied'} ${attachment.marker})`);
+  }
+
   isPurged({ patient, record }) {
     return this.purges.some(
       (purge) => purge.patient === patient && [undefined, record].includes(purge.record),
@@ -215,6 +272,7 @@ class History {
         );
         assert.ok(attachmentsDeletedAt);
         // A store that has lost its team stays listed if it was closed before it could confirm that.
+        // `checkAttachment` reads its files too.
         const members = this.tablets.filter(({ isRevoked }) => !isRevoked).map(({ user }) => user);
         assert.deepEqual(
           pendingDevices.filter(({ user }) => members.includes(user)),
@@ -232,14 +290,8 @@ class History {
   async describeTablets() {
     const describeTablet = async ({ user, client }) => ({
       user,
-      patients: await client.listPatients(),
       uploads: await client.listUploads(),
-      writes: (await client.listWrites()).map(({ key, patient, operations, result }) => ({
-        key,
-        patient,
-        operationCount: operations.length,
-        result,
-      })),
+      writes: (await client.listWrites()).map(({ key, result }) => ({ key, result })),
     });
     return JSON.stringify({
       purges: this.purges,
@@ -264,6 +316,11 @@ class History {
         hashName(record),
       );
       assert.deepEqual(existsSync(directory) ? readdirSync(directory) : [], [], marker);
+      return;
+    }
+    if (attachment.isWritePurged) {
+      assert.equal(findTextInFiles(tablet.directory, [marker]), undefined);
+      assert.equal(await findQuery(attachment), undefined, marker);
       return;
     }
     const query = await findQuery(attachment);

@@ -84,14 +84,13 @@ export class PendingUploads {
     );
   }
 
-  /** Returns the patients of the uploads that have no operation left, whose purge a pull or a status call would report. */
+  /** Returns whether `upload` has no operation left, whose purge a pull or a status call would report. */
+  isUnchecked({ key, record }: Upload): boolean {
+    return !this.queue.getWithRetained(key)?.operations.some((other) => other.record === record);
+  }
+
   listUncheckedPatients(): string[] {
-    const unchecked = [...this.uploadsById.values()].filter(
-      ({ key, record }) =>
-        !this.queue
-          .getWithRetained(key)
-          ?.operations.some((operation) => operation.record === record),
-    );
+    const unchecked = [...this.uploadsById.values()].filter((upload) => this.isUnchecked(upload));
     return [...new Set(unchecked.map(({ patient }) => patient))];
   }
 

@@ -89,11 +89,11 @@ export class AttachmentUploader {
         });
       }
     }
-    // Without a copy, no later removal would erase the remnants of the bytes.
+    // Without the copy or the write, no later removal would erase the remnants of the bytes.
     await database.transactOrDefer(({ uploads, replica }) =>
       uploads.removeWhere(
         (other) => getUploadId(other) === getUploadId(upload),
-        !replica.findNewestCopy(upload.patient),
+        !replica.findNewestCopy(upload.patient) || uploads.isUnchecked(upload),
       ),
     );
     listeners.emit('upload', { upload: current, storedBytes: upload.size });

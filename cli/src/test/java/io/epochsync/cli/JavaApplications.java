@@ -5,7 +5,9 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
+import io.epochsync.client.Attachment;
 import io.epochsync.client.ClientConfig;
+import io.epochsync.client.ClientRuntime;
 import io.epochsync.client.ConflictRules;
 import io.epochsync.client.Edit;
 import io.epochsync.client.PatientView;
@@ -13,6 +15,8 @@ import io.epochsync.client.SyncClient;
 import io.epochsync.client.query.Query;
 import io.epochsync.client.query.QueryRow;
 import io.epochsync.client.routing.Backoff;
+import io.epochsync.client.runtime.Cancellable;
+import io.epochsync.client.runtime.Transport;
 import io.epochsync.client.sqlite.SqliteStorage;
 import io.epochsync.client.store.LocalWrite;
 import io.epochsync.protocol.Field;
@@ -24,12 +28,15 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Base64;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
@@ -102,6 +109,19 @@ final class JavaApplications {
                   client
                       .replaceWrite(request.get("key").asText(), createEdit(request), CALL_TIMEOUT)
                       .join());
+          case "attach" -> response.put("result", client.write(createAttachmentEdit(request)));
+          case "downloadAttachment" ->
+              client
+                  .downloadAttachment(
+                      request.get("patient").asText(), request.get("record").asText(), CALL_TIMEOUT)
+                  .join()
+                  .ifPresent(attachment -> response.put("result", attachment.bytes()));
+          case "listUploads" -> response.putPOJO("result", client.listUploads());
+          case "dismissUpload" -> client.dismissUpload(request.get("key").asText());
+          case "readCpuMillis" ->
+              response.put(
+                  "result",
+                  ProcessHandle.current().info().totalCpuDuration().orElseThrow().toMillis());
           case "wipe" -> client.wipe(request.get("force").asBoolean());
           default -> throw new IllegalArgumentException("unknown command in " + request);
         }
@@ -131,7 +151,43 @@ final class JavaApplications {
           request.has("encryptionKey")
               ? SqliteStorage.openEncrypted(
                   file, HexFormat.of().parseHex(request.get("encryptionKey").asText()))
-              : SqliteStorage.open(file));
+              : SqliteStorage.open(file),
+          createRuntime(request.path("uploadFailureSeed")));
+    }
+
+    /** With a {@code seed}, two of three chunks fail. */
+    private static ClientRuntime createRuntime(JsonNode seed) {
+      ClientRuntime runtime = ClientRuntime.createDefault(null);
+      if (seed.isMissingNode()) {
+        return runtime;
+      }
+      Random random = new Random(seed.asLong());
+      Transport transport =
+          new Transport() {
+            @Override
+            public Cancellable send(Request request, ResponseHandler handler) {
+              if (request.method().equals("PUT") && random.nextInt(3) > 0) {
+                CompletableFuture.runAsync(() -> handler.onFailure("the link has failed"));
+                return () -> {};
+              }
+              return runtime.transport().send(request, handler);
+            }
+
+            @Override
+            public void close() {
+              runtime.transport().close();
+            }
+          };
+      return new ClientRuntime(transport, runtime.scheduler(), runtime.random());
+    }
+
+    private static Edit createAttachmentEdit(JsonNode request) {
+      return Edit.ofAttachment(
+          request.get("patient").asText(),
+          new Attachment(
+              request.get("record").asText(),
+              request.get("mediaType").asText(),
+              Base64.getDecoder().decode(request.get("bytes").asText())));
     }
 
     private static Query parseQuery(JsonNode request) {

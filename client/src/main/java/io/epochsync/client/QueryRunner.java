@@ -32,6 +32,12 @@ final class QueryRunner {
 
   private static final int MAX_PATIENTS_PER_STEP = 64;
 
+  /**
+   * A watch indexes many patients only this long after a change of many. In a fast catch-up, the
+   * next page would drop their entries again.
+   */
+  static final long DEBOUNCE_MILLIS = 50;
+
   private record Result(List<QueryRow> rows, @Nullable RuntimeException failure) {
     boolean isSameAs(@Nullable Result other) {
       return other != null
@@ -48,6 +54,8 @@ final class QueryRunner {
   /** Any read can find that a team has expired, which is a change in the middle of a step. */
   private long changeCount;
 
+  private long debounceEndMillis = Long.MIN_VALUE;
+
   QueryRunner(SyncContext context, PatientReader reader) {
     this.context = context;
     this.reader = reader;
@@ -55,6 +63,9 @@ final class QueryRunner {
     context.changeObserver =
         patients -> {
           changeCount++;
+          if (patients.size() > MAX_PATIENTS_PER_STEP) {
+            debounceEndMillis = context.getMonotonicMillis() + DEBOUNCE_MILLIS;
+          }
           index.dropPatients(patients);
           watches.forEach(Watch::scheduleStep);
         };
@@ -62,6 +73,11 @@ final class QueryRunner {
 
   /** Indexes the next patients that {@code query} needs, and returns its rows if none remains. */
   @Nullable List<QueryRow> runQueryStep(Query query) {
+    return runQueryStep(query, false);
+  }
+
+  /** If {@code isDebounced}, it indexes nothing unless one step is enough. */
+  private @Nullable List<QueryRow> runQueryStep(Query query, boolean isDebounced) {
     index.validateQuery(query);
     context.ownership.requireAccess();
     // Listing the teams reports those that have expired.
@@ -69,8 +85,11 @@ final class QueryRunner {
     requireIndexSize();
     long startChangeCount = changeCount;
     int readCount = 0;
-    for (String patient :
-        new ArrayList<>(index.listMissingPatients(query, this::listStoredPatients))) {
+    Collection<String> missingPatients = index.listMissingPatients(query, this::listStoredPatients);
+    if (isDebounced && missingPatients.size() > MAX_PATIENTS_PER_STEP) {
+      return null;
+    }
+    for (String patient : new ArrayList<>(missingPatients)) {
       if (readCount == MAX_PATIENTS_PER_STEP) {
         return null;
       }
@@ -178,11 +197,16 @@ final class QueryRunner {
 
     private @Nullable Result computeResult() {
       try {
-        List<QueryRow> rows = runQueryStep(query);
+        long nowMillis = context.getMonotonicMillis();
+        boolean isDebounced = nowMillis < debounceEndMillis;
+        List<QueryRow> rows = runQueryStep(query, isDebounced);
         if (rows != null) {
           return new Result(rows, null);
         }
-        timer = context.startTimer(STEP_DELAY_MILLIS, this::scheduleStep);
+        timer =
+            context.startTimer(
+                isDebounced ? debounceEndMillis - nowMillis : STEP_DELAY_MILLIS,
+                this::scheduleStep);
         // A long build must not delay the end of a removed row.
         return lastResult == null
             ? null

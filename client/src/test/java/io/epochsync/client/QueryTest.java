@@ -149,6 +149,26 @@ final class QueryTest extends ScriptedClientTest {
   }
 
   @Test
+  void watchIndexesNothingBetweenQuickLargePages() {
+    storeVisits(100);
+    watchVisits();
+    scheduler.advance(100);
+    for (int version = 2; version < 5; version++) {
+      List<Event> changes = new ArrayList<>();
+      for (int index = 0; index < 100; index++) {
+        changes.add(createChange("q" + index, version, createVisit("a", "" + version)));
+      }
+      pullEvents(changes.toArray(Event[]::new));
+      scheduler.advance(QueryRunner.DEBOUNCE_MILLIS - 1);
+    }
+    assertThat(results).hasSize(1);
+
+    scheduler.advance(100);
+
+    assertThat(results).hasSize(2);
+  }
+
+  @Test
   void removesWatchedRowsOnFullDisk() {
     storeVisits(3);
     watchVisits();
