@@ -194,7 +194,10 @@ for (const isLost of [false, true]) {
       const { purge } = await cluster.purgeData(patient, records);
       const confirmations = [];
       hooks.fetch = (url, { body }) => {
-        if (url.endsWith('/pull') && !JSON.parse(body).isErasurePending && isLost) {
+        const { isErasurePending, uploadPatients } = url.endsWith('/pull')
+          ? JSON.parse(body)
+          : { isErasurePending: true };
+        if (!isErasurePending && !uploadPatients?.includes(patient) && isLost) {
           confirmations.push(isOnDisk());
         }
       };

@@ -13,6 +13,7 @@ import io.epochsync.client.Edit;
 import io.epochsync.client.ReferenceData;
 import io.epochsync.client.SyncClient;
 import io.epochsync.client.SyncListener;
+import io.epochsync.client.routing.Backoff;
 import io.epochsync.client.runtime.Cancellable;
 import io.epochsync.client.runtime.Transport;
 import io.epochsync.client.sqlite.SqliteStorage;
@@ -610,7 +611,8 @@ final class JavaAttachmentIT {
   }
 
   private ClientConfig createConfig(String device) {
-    return ClientConfig.of(cluster.getClientUrls(), () -> cluster.createDeviceToken(id, device));
+    return ClientConfig.of(cluster.getClientUrls(), () -> cluster.createDeviceToken(id, device))
+        .withBackoff(new Backoff.Policy(10, 200));
   }
 
   private Transport wrapTransport(Transport transport) {
