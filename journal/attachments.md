@@ -48,3 +48,11 @@ The limits of reference data are checked before the file is created, so simultan
 
 A profile with the directory had no dominant cost: the compiler took 24%, file system calls 19%, parsing the descriptor 6% and SHA-256 4%.
 With MinIO, 4,200 sockets were in `TIME_WAIT`, because the JDK keeps only 5 idle connections. A node now raises that to 256.
+
+On an idle machine, the same code passed 196 to 247 MB/s of uploads to MinIO on the same disk, with 15 to 21 ms of the node's CPU for each MB, and 377 to 413 MB/s to a directory.
+The node then used 3 to 5 of 24 cores, so its CPU is not the limit.
+
+## Uploads beside a storm
+
+Four variants of `bin/bench-features` ran at once at scale 0.03125, on 8 cores each, with one core and 4 GiB for each server. All twelve runs exceeded a timeout of 320 s that was too short for the
+nodes' warm-up and the load, so there is no figure. In the two that reached the storm, 50 uploads stored 924 and 918 chunks in 42 s without a refusal.

@@ -44,3 +44,18 @@ Yielding inside a page had been [rejected](priority-patients.md#the-typescript-e
 **The wrong guess** was that 6,000 patients are the worst case. After the other changes, they stayed at 82 to 87 ms, while 1,500 patients stalled Chromium for 125 to 151 ms, in the decoding and the application of single blocks and pages.
 With those sliced too, two runs had 58 and 67 ms in Chromium, and 82 and 114 ms in Node.js, both in one synced SQLite transaction on the shared disk. That cannot be split without moving SQLite to a worker.
 When the benchmark's cores were overloaded about threefold, the same catch-up stalled for 92 to 192 ms.
+
+On an idle machine with 10 cores for each platform, the unchanged code stalled for 23 to 51 ms in Node.js (12 runs) and 34 to 52 ms in Chromium (11 runs). So the figures above 100 ms were those of a shared disk and shared cores.
+
+## A watch during a catch-up
+
+Each large page changes most patients, and a Java watch indexed them again before the next one. That was reported to triple the CPU time of a catch-up.
+A watch now indexes more than one step's patients only 50 ms after the last change of that many. Removed rows still leave at once, and a watch of a few named patients never waits.
+A limit on its share of the time was rejected: on a slow link it would idle between pages, and never finish.
+
+| Patients | CPU seconds of the sync and one query, without a watch | With a watch |
+| --- | --- | --- |
+| 1,500 | 4.2, 4.2, 4.3 | 3.9, 4.2, 4.1 |
+| 6,000 | 9.2, 8.8, 8.7 | 9.2, 8.7, 10.7 |
+
+The code before the change was not measured with this method. The TypeScript client has no such delay, and Chromium took 16 and 18 s for that catch-up of 6,000 patients with a watch.

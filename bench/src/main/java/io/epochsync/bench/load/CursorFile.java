@@ -49,7 +49,11 @@ public final class CursorFile {
     identity =
         plan.getShard()
             + " "
-            + plan.getWorkload().toString().replaceFirst(MEASURED_COMPONENTS, "").hashCode();
+            + plan.getWorkload()
+                .toString()
+                .replaceFirst(MEASURED_COMPONENTS, "")
+                .replaceFirst("(priorityPatientsPerTablet=)\\d+", "$1" + 0)
+                .hashCode();
     isRestored = Files.exists(path);
     if (isRestored) {
       Content content = readContent();
