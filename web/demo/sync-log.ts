@@ -87,11 +87,7 @@ export function attachSyncLog(client: SyncClient, tablet: Tablet): void {
   });
   client.addListener('upload', ({ upload, storedBytes }) => {
     if (upload.failure === undefined && storedBytes === upload.size) {
-      addEntry(
-        'success',
-        'Uploaded',
-        `The server has the bytes of the photo for ${upload.patient}.`,
-      );
+      addEntry('success', 'Stored', `The server has the bytes of the photo for ${upload.patient}.`);
     }
   });
   client.addListener('progress', ({ isCurrent, stateCount, changeCount, byteCount }) => {

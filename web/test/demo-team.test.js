@@ -151,7 +151,6 @@ it('attaches a photo offline, and downloads it to the other tablet only on reque
   assert.deepEqual(downloads, []);
   await showImage(south, 'Photo of p-103');
   await assertAccessible(page);
-  await saveScreenshot(page, 'demo-photo.png');
 });
 
 it('shows the reviewer a photo whose patient was reassigned, and removes it from the tablet', async () => {
