@@ -244,6 +244,6 @@ async function describesUpload(field: JsonText | undefined, upload: Upload): Pro
   }
 }
 
-export function getUploadId({ key, firstKey = key, record }: Upload): string {
-  return `${KEY_PREFIX}${firstKey}/${record}`;
+export function getUploadId(upload: Upload): string {
+  return `${KEY_PREFIX}${upload.firstKey ?? upload.key}/${upload.record}`;
 }
