@@ -102,14 +102,6 @@ public final class ConnectionPool implements AutoCloseable {
     return response;
   }
 
-  /** As {@link #exchange(String, Request)}, but fails after a silence of {@code timeoutMillis}. */
-  public Response exchange(String baseUrl, Request request, long timeoutMillis) {
-    return exchange(
-        baseUrl,
-        request,
-        new NodeWatch(timeoutMillis, () -> CompletableFuture.completedFuture(true)));
-  }
-
   private CompletableFuture<Boolean> watchNode(String baseUrl, List<String> nodes) {
     return peerWatcher
         .watchNode(baseUrl, nodes)

@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the nodes' health and metrics, on one connection to each. Thread-safe. */
 final class MetricsClient implements AutoCloseable {
-  private static final long TIMEOUT_MILLIS = 20_000;
 
   private final Connector connector;
   private final ConnectionPool pool;
@@ -25,7 +24,7 @@ final class MetricsClient implements AutoCloseable {
   }
 
   Response fetchPath(String url, String path) {
-    return pool.exchange(url, Request.createGet(path, ""), TIMEOUT_MILLIS);
+    return pool.exchange(url, Request.createGet(path, ""));
   }
 
   /** Returns null if the node does not answer. */
