@@ -68,6 +68,12 @@ The difficulty is the check for old disks, which a node fails if it has missed a
 So partition 0 stores what each absent node had recorded, before any purge counts as erased. Each sweep replaces that list, so a node that was removed meanwhile, or has taken part since, is judged as before.
 One count for all absent nodes was rejected, because it would accept an old disk of a node that went down later.
 
+## Process fences on 12 nodes
+
+A copy of one node started at another address, and a cut then put the two on different sides, each with one peer of each of their partitions. This ran once while the original responded, and once while it was paused until the cut.
+The copy exited in the first run, and the original in the second. No version was acknowledged twice, and no write was lost. The two take four minutes, so they are no case.
+A first attempt passed without testing anything, because the cases' proxy serves only 12 processes.
+
 ## What still grows
 
 - A new cluster, or one whose nodes have all restarted, compares each pair of partitions, and so connects each pair of nodes. Skipping that for a new cluster would gain little, because an import connects them anyway.
