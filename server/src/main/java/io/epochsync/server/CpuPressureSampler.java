@@ -130,6 +130,7 @@ final class CpuPressureSampler {
             * (1 - stolenFraction / Math.max(1e-9, 1 - idleFraction));
     return new CpuUsage(
         toPermille((last.runNanos - first.runNanos + waitNanos) / capacityNanos),
+        coreCount.getAsInt(),
         toPermille(Math.min(coreCount.getAsInt(), usedNanos / elapsedNanos + idleCores)),
         saturation >= MIN_SATURATION
             || waitNanos >= Math.max(elapsedNanos, MIN_WAIT_RATIO * usedNanos),

@@ -31,9 +31,9 @@ final class CpuPressureSamplerTest {
   @Test
   void availableCoresAreTheUsedAndTheIdleOnes(@TempDir Path proc) throws IOException {
     CpuUsage confined = sampleUsage(proc, 1, CpuPressureSampler.TICK_MILLIS);
-    assertThat(confined).isEqualTo(new CpuUsage(1_000, 1_000, true, 0, 0));
+    assertThat(confined).isEqualTo(new CpuUsage(1_000, 1, 1_000, true, 0, 0));
     assertThat(sampleUsage(proc, 4, CpuPressureSampler.TICK_MILLIS))
-        .isEqualTo(new CpuUsage(250, 2_600, false, 0, 0));
+        .isEqualTo(new CpuUsage(250, 4, 2_600, false, 0, 0));
   }
 
   @Test
@@ -63,7 +63,7 @@ final class CpuPressureSamplerTest {
 
   @Test
   void lateTicksArePauses(@TempDir Path proc) throws IOException {
-    assertThat(sampleUsage(proc, 4, 125)).isEqualTo(new CpuUsage(250, 2_600, true, 920, 0));
+    assertThat(sampleUsage(proc, 4, 125)).isEqualTo(new CpuUsage(250, 4, 2_600, true, 920, 0));
   }
 
   /** Returns the usage after 0.5 s of a process that has only the request threads. */

@@ -66,7 +66,7 @@ final class LeaseHandoverTest {
 
   @Test
   void slowFollowerDelaysOnlyOneRevoke() {
-    follower.setCpuUsage(new CpuUsage(0, 0, false, 800, 0));
+    follower.setCpuUsage(new CpuUsage(0, 4, 0, false, 800, 0));
     scenario.scheduler.runFor(5_000);
     scenario.pullEvents(reader, follower);
     assertThat(scenario.pullEvents(reader, follower)).isNotEmpty();

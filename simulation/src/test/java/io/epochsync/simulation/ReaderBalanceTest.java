@@ -164,7 +164,7 @@ final class ReaderBalanceTest {
     scenario.scheduler.runFor(2_000);
     assertThat(waitingPull.end()).isNotDone();
 
-    scenario.otherNode.setCpuUsage(new CpuUsage(0, 0, false, 800, 0));
+    scenario.otherNode.setCpuUsage(new CpuUsage(0, 4, 0, false, 800, 0));
     scenario.scheduler.runFor(4_000);
 
     assertThat(waitingPull.end()).isDone();

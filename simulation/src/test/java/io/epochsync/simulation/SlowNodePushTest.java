@@ -18,7 +18,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 final class SlowNodePushTest {
-  private static final CpuUsage PAUSED = new CpuUsage(0, 0, false, 800, 0);
+  private static final CpuUsage PAUSED = new CpuUsage(0, 4, 0, false, 800, 0);
 
   private final Scenario scenario = new Scenario(1);
   private final SimulatedNode slowNode = scenario.leader;

@@ -38,6 +38,7 @@ final class JoinedShard {
 
   record ShardLoad(
       long counter,
+      int waitingPushCount,
       List<Long> requestLatencies,
       BulkActivity bulkActivity,
       boolean hasDiskShortage,
@@ -46,6 +47,7 @@ final class JoinedShard {
     ShardLoad combineWith(ShardLoad other) {
       return new ShardLoad(
           counter + other.counter,
+          waitingPushCount + other.waitingPushCount,
           Stream.concat(requestLatencies.stream(), other.requestLatencies.stream()).toList(),
           bulkActivity.combineWith(other.bulkActivity),
           hasDiskShortage || other.hasDiskShortage,
@@ -126,6 +128,7 @@ final class JoinedShard {
     }
     return new ShardLoad(
         replicas.sumLoadCounters(),
+        dataPlane.countWaitingPushes(),
         dataPlane.takeRequestLatencies(),
         dataPlane.getBulkActivity(),
         dataPlane.hasDiskShortage(),

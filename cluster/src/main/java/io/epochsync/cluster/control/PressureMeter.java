@@ -37,6 +37,7 @@ final class PressureMeter {
         1_000
             * Math.max(0, last.loadCounter - first.loadCounter)
             / Math.max(1, last.timeMillis - first.timeMillis),
+        load.waitingPushCount(),
         roundTrips);
   }
 }

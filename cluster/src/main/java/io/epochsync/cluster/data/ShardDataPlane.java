@@ -466,6 +466,11 @@ final class ShardDataPlane implements DataPlane {
   }
 
   @Override
+  public int countWaitingPushes() {
+    return queues.bulkWrites.getUnparsedPushCount();
+  }
+
+  @Override
   public void recordClusterBacklog() {
     bulkLoad.recordClusterBacklog();
   }

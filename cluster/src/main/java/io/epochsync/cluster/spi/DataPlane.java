@@ -87,6 +87,11 @@ public interface DataPlane {
     return BulkActivity.NONE;
   }
 
+  /** Returns the bulk pushes that wait for their admission. */
+  default int countWaitingPushes() {
+    return 0;
+  }
+
   /** Records that catch-ups or imports wait on many nodes. */
   default void recordClusterBacklog() {}
 

@@ -8,6 +8,8 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A storm on 12 nodes in copysets, of which each shares its partitions with four others. */
 final class LeaderShareTest {
@@ -52,7 +54,7 @@ final class LeaderShareTest {
   }
 
   @Test
-  void nodeWithOneCoreKeepsOneLeaderAfterThreeAndAHalfSeconds() {
+  void nodeWithTwoFifthsOfTheSpeedKeepsOneLeaderAfterThreeAndAHalfSeconds() {
     setSpeed(cluster.getNode(3), 0.38);
     cluster.runFor(3_500);
 
@@ -61,10 +63,37 @@ final class LeaderShareTest {
   }
 
   @Test
+  void nodeThatIsConfinedToOneFastCoreIsSlow() {
+    TestNode node = cluster.getNode(3);
+    node.setCpuUsage(new CpuUsage(3_500, 1, 1_000, true, 50, USUAL_PROBE_NANOS * 4 / 5));
+    cluster.runFor(4_000);
+
+    assertThat(countLeaders(node)).isZero();
+    assertThat(node.getView().isSlow(node.getId())).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4400, 300, false", "4700, 160, true"})
+  void onlyANodeWhosePushesFallFarBehindGivesUpLeaders(
+      int pushCount, int pushesPerSecond, boolean isRelieved) {
+    TestNode lastNode = cluster.getNode(3);
+    int leaderCount = countLeaders(lastNode);
+    for (int second = 0; second < 14; second++) {
+      for (TestNode node : cluster.getNodes()) {
+        node.setWaitingPushCount(Math.max(0, 3_600 - 300 * second));
+      }
+      lastNode.setWaitingPushCount(pushCount - pushesPerSecond * second);
+      cluster.runFor(1_000);
+    }
+
+    assertThat(countLeaders(lastNode) < leaderCount).isEqualTo(isRelieved);
+  }
+
+  @Test
   void slowerCoresCountLikeFewerCores() {
     TestNode node = cluster.getNode(3);
     node.setCpuUsage(
-        new CpuUsage(900, USUAL_MILLICORES * 9 / 10, true, 50, USUAL_PROBE_NANOS * 3 / 2));
+        new CpuUsage(900, 4, USUAL_MILLICORES * 9 / 10, true, 50, USUAL_PROBE_NANOS * 3 / 2));
     cluster.runFor(5_000);
 
     assertShares(List.of(node));
@@ -104,7 +133,7 @@ final class LeaderShareTest {
 
   private static void setSpeed(TestNode node, double speed) {
     node.setCpuUsage(
-        new CpuUsage(900, (int) (speed * USUAL_MILLICORES), true, 50, USUAL_PROBE_NANOS));
+        new CpuUsage(900, 4, (int) (speed * USUAL_MILLICORES), true, 50, USUAL_PROBE_NANOS));
   }
 
   private static int countLeaders(TestNode node) {

@@ -49,7 +49,7 @@ class PeerMonitorTest {
   void reportsSlowNode() {
     CompletableFuture<Boolean> watch = watchPeer(0, 1);
 
-    cluster.getNode(1).setCpuUsage(new CpuUsage(0, 0, false, 800, 0));
+    cluster.getNode(1).setCpuUsage(new CpuUsage(0, 4, 0, false, 800, 0));
     cluster.runFor(4_000);
 
     assertThat(watch).isCompletedWithValue(true);

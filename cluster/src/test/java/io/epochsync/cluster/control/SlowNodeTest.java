@@ -76,8 +76,8 @@ final class SlowNodeTest {
     TestNode slowNode = cluster.getNode(2);
 
     switch (fault) {
-      case "cores" -> slowNode.setCpuUsage(new CpuUsage(4_000, 600, true, 0, 0));
-      case "pauses" -> slowNode.setCpuUsage(new CpuUsage(200, 500, false, 750, 0));
+      case "cores" -> slowNode.setCpuUsage(new CpuUsage(4_000, 4, 600, true, 0, 0));
+      case "pauses" -> slowNode.setCpuUsage(new CpuUsage(200, 4, 500, false, 750, 0));
       case "disk" -> setSyncMillis(slowNode, 400);
       case "network" -> cluster.getNetwork().setMachineDelay(slowNode.getMachine(), 150);
       default -> slowNode.setRequestMillis(2_000);
@@ -96,7 +96,8 @@ final class SlowNodeTest {
   void oneNodeMovesAtATimeAndAtMostAThirdAreSlow() {
     startStorm();
     List.of(0, 1)
-        .forEach(node -> cluster.getNode(node).setCpuUsage(new CpuUsage(900, 2_200, true, 900, 0)));
+        .forEach(
+            node -> cluster.getNode(node).setCpuUsage(new CpuUsage(900, 4, 2_200, true, 900, 0)));
     cluster.runFor(4_000);
     assertThat(cluster.getNodes()).filteredOn(node -> countLeaders(node) == 0).hasSize(1);
 
@@ -112,7 +113,7 @@ final class SlowNodeTest {
   void restartEndsAVerdict() {
     cluster.runFor(10_000);
     TestNode slowNode = cluster.getNode(1);
-    slowNode.setCpuUsage(new CpuUsage(0, 500, false, 800, 0));
+    slowNode.setCpuUsage(new CpuUsage(0, 4, 500, false, 800, 0));
     cluster.runFor(8_000);
     assertThat(cluster.getStatus().nodes().get(1).slowReason()).isNotNull();
 
@@ -129,9 +130,9 @@ final class SlowNodeTest {
     startStorm();
     Set<List<Integer>> assignments = observeLeaders(1_000);
 
-    cluster.getNode(1).setCpuUsage(new CpuUsage(900, 300, true, 900, 0));
+    cluster.getNode(1).setCpuUsage(new CpuUsage(900, 4, 300, true, 900, 0));
     assignments.addAll(observeLeaders(1_200));
-    cluster.getNode(1).setCpuUsage(new CpuUsage(1_500, 1_900, true, 150, 0));
+    cluster.getNode(1).setCpuUsage(new CpuUsage(1_500, 4, 1_900, true, 150, 0));
     cluster.getNode(1).setRequestMillis(400);
     assignments.addAll(observeLeaders(40_000));
 
@@ -171,7 +172,7 @@ final class SlowNodeTest {
     List<Long> recoverySeconds = new ArrayList<>();
 
     for (int relapse = 0; relapse < 3; relapse++) {
-      node.setCpuUsage(new CpuUsage(0, 500, false, 800, 0));
+      node.setCpuUsage(new CpuUsage(0, 4, 500, false, 800, 0));
       cluster.runFor(5_000);
       assertThat(countLeaders(node)).isZero();
       node.setCpuUsage(CpuUsage.UNKNOWN);
@@ -305,7 +306,7 @@ final class SlowNodeTest {
     cluster.runFor(10_000);
     for (TestNode node : cluster.getNodes()) {
       node.setBulkLoad(true);
-      node.setCpuUsage(new CpuUsage(900, 2_200, true, 50, 0));
+      node.setCpuUsage(new CpuUsage(900, 4, 2_200, true, 50, 0));
       node.setRequestMillis(30);
     }
     cluster.runFor(1_000);

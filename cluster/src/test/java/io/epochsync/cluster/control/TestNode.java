@@ -58,6 +58,7 @@ final class TestNode implements DataPlane {
   private Supplier<CpuUsage> cpuUsage = () -> CpuUsage.UNKNOWN;
   private long requestMillis;
   private int shardCount;
+  private int waitingPushCount;
   private boolean hasBulkLoad;
   private boolean usesProductionDataPlane;
   private @Nullable DataPlane productionDataPlane;
@@ -117,7 +118,7 @@ final class TestNode implements DataPlane {
   }
 
   void setCpuPressure(IntSupplier permille) {
-    cpuUsage = () -> new CpuUsage(permille.getAsInt(), 4_000, false, 0, 0);
+    cpuUsage = () -> new CpuUsage(permille.getAsInt(), 4, 4_000, false, 0, 0);
   }
 
   void setCpuUsage(CpuUsage usage) {
@@ -131,6 +132,15 @@ final class TestNode implements DataPlane {
   @Override
   public List<Long> takeRequestLatencies() {
     return List.of(requestMillis);
+  }
+
+  void setWaitingPushCount(int count) {
+    waitingPushCount = count;
+  }
+
+  @Override
+  public int countWaitingPushes() {
+    return waitingPushCount / shardCount;
   }
 
   void setBulkLoad(boolean isPresent) {

@@ -23,6 +23,9 @@ final class NodeComparison {
   /** Pressure must last for a minute, because a storm's last nodes can be those with most work. */
   private static final double PRESSURE_WEIGHT = 1.0 / 30;
 
+  /** A core takes about 8 s for these, so queues that end within 2 s of each other are equal. */
+  private static final double BASE_PUSHES_PER_CORE = 600;
+
   private static final Delay SYNC = new Delay("a sync of its log", 25, 250, 4);
   private static final Delay ROUND_TRIP = new Delay("a round trip to it", 40, 250, 4);
   private static final Delay REQUEST = new Delay("a live push", 500, 1_000, 8);
@@ -60,6 +63,8 @@ final class NodeComparison {
   }
 
   private final long medianProbeNanos;
+  private final long medianCoreCount;
+  private final long medianWaitingPushCount;
   private final long medianMillicores;
   private final long medianPausedPermille;
   private final long medianPressurePermille;
@@ -73,6 +78,9 @@ final class NodeComparison {
         -computeUpperMedian(reports, report -> -report.pressure().cpu().pausedPermille());
     medianPressurePermille =
         computeUpperMedian(reports, report -> report.pressure().cpu().pressurePermille());
+    medianCoreCount = computeUpperMedian(reports, report -> report.pressure().cpu().coreCount());
+    medianWaitingPushCount =
+        computeUpperMedian(reports, report -> report.pressure().waitingPushCount());
     medianProbeNanos = computeUpperMedian(reports, report -> report.pressure().cpu().probeNanos());
     medianMillicores = computeUpperMedian(reports, report -> weighCores(report.pressure().cpu()));
     for (NodeReport report : reports) {
@@ -106,12 +114,17 @@ final class NodeComparison {
       case ROUND_TRIP -> compareRoundTrips(report, peers);
       case REQUESTS -> compareRequests(report, peers, speed);
       case PRESSURE -> comparePressure(cpu, speed);
+      case WAITING_PUSHES -> compareWaitingPushes(report, speed);
     };
   }
 
   /** A node that does not need all its cores gets no lower speed. */
   private Sample compareCores(CpuUsage cpu, double speed) {
-    double ratio = (weighCores(cpu) + 1.0) / (medianMillicores + 1);
+    // A confined process keeps whole cores, because the kernel serves its packets on the others.
+    double ratio =
+        Math.min(
+            (weighCores(cpu) + 1.0) / (medianMillicores + 1),
+            (double) cpu.coreCount() / Math.max(1, medianCoreCount));
     if (ratio >= 1 || cpu.equals(CpuUsage.UNKNOWN)) {
       return Sample.NORMAL;
     }
@@ -120,8 +133,9 @@ final class NodeComparison {
         1,
         String.format(
             Locale.ROOT,
-            "it gets %.1f cores at %.0f%% of the usual rate, and its peers %.1f",
+            "it gets %.1f of %d cores at %.0f%% of the usual rate, and its peers %.1f",
             cpu.availableMillicores() / 1e3,
+            cpu.coreCount(),
             100 * computeCoreRate(cpu),
             medianMillicores / 1e3));
   }
@@ -163,6 +177,24 @@ final class NodeComparison {
             Math.clamp(speed / ratio, NodeSpeeds.MIN_SPEED, 1),
             PRESSURE_WEIGHT,
             "it has " + Math.round(100 * ratio) + "% of its peers' CPU pressure");
+  }
+
+  /**
+   * This covers whatever lets a node fall behind in a storm, because waiting pushes, unlike pulls,
+   * can move only with their leader. As with the pressure, the sample corrects {@code speed}.
+   */
+  private Sample compareWaitingPushes(NodeReport report, double speed) {
+    long count = report.pressure().waitingPushCount();
+    if (count <= medianWaitingPushCount) {
+      return Sample.NORMAL;
+    }
+    double baseCount = BASE_PUSHES_PER_CORE * Math.max(1, medianCoreCount);
+    return new Sample(
+        Math.max(
+            NodeSpeeds.MIN_SPEED,
+            speed * (baseCount + medianWaitingPushCount) / (baseCount + count)),
+        1,
+        count + " pushes wait on it, and " + medianWaitingPushCount + " on its peers");
   }
 
   /** The nodes of a distant zone are compared with each other. */

@@ -52,7 +52,7 @@ final class SpeedEstimate {
   private int getFirstRecoveryReports() {
     return switch (signal) {
       case CORES -> 20;
-      case PAUSES, SYNC, ROUND_TRIP, REQUESTS -> 60;
+      case PAUSES, SYNC, ROUND_TRIP, REQUESTS, WAITING_PUSHES -> 60;
       case PRESSURE -> 120;
     };
   }

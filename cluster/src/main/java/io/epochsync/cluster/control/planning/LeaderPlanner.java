@@ -47,12 +47,14 @@ public final class LeaderPlanner {
   private final Map<Integer, Double> speeds = new HashMap<>();
   private final Set<Integer> destinations = new HashSet<>();
   private final LeaderCapacity capacity;
+  private final ShardLeaderCounts shardCounts;
   private final double followerWork;
   private final double minGain;
 
   private LeaderPlanner(
       ClusterState state, Observation observation, LeaderCapacity capacity, boolean hasBulkLoad) {
     this.capacity = capacity;
+    shardCounts = new ShardLeaderCounts(state, observation);
     List<Integer> activeNodes =
         state.getNodes().stream().filter(NodeRecord::isActive).map(NodeRecord::getId).toList();
     for (int node : activeNodes) {
@@ -143,7 +145,7 @@ public final class LeaderPlanner {
         factor *= minGain) {
       List<Integer> reachedNodes = new ArrayList<>();
       for (int source : frontier) {
-        for (LeaderTransfer option : optionsBySource.getOrDefault(source, List.of())) {
+        for (LeaderTransfer option : listOptions(source)) {
           int destination = option.destinationNode();
           if (destination == origin
               || !isPermitted(option)
@@ -163,6 +165,13 @@ public final class LeaderPlanner {
         .toList();
   }
 
+  /** The busiest shard ends a node's pushes, and no other planner evens the shards in a storm. */
+  private List<LeaderTransfer> listOptions(int source) {
+    return optionsBySource.getOrDefault(source, List.of()).stream()
+        .sorted(Comparator.comparingInt(option -> -shardCounts.computeSurplus(option)))
+        .toList();
+  }
+
   /** A node with a reduced speed gives up its surplus at once. */
   private boolean isPermitted(LeaderTransfer option) {
     int destination = option.destinationNode();
@@ -175,6 +184,7 @@ public final class LeaderPlanner {
 
   private void addTransfer(LeaderTransfer transfer) {
     transfers.add(transfer);
+    shardCounts.recordTransfer(transfer);
     transferredGroups.add(transfer.group());
     transferCounts.merge(transfer.sourceNode(), 1, Integer::sum);
     intakeCounts.merge(transfer.destinationNode(), 1, Integer::sum);

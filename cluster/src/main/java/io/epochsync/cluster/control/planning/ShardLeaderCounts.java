@@ -5,12 +5,13 @@ import static java.util.Objects.requireNonNull;
 import io.epochsync.cluster.control.state.ClusterState;
 import io.epochsync.cluster.control.state.Observation;
 import io.epochsync.cluster.control.state.Placement;
+import io.epochsync.consensus.RaftGroup;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
-/** The number of partitions that each shard leads. Every group must be healthy. */
+/** The number of partitions that each shard leads. */
 final class ShardLeaderCounts {
   private final Observation observation;
   private final Map<ShardId, Integer> counts = new LinkedHashMap<>();
@@ -20,10 +21,10 @@ final class ShardLeaderCounts {
   ShardLeaderCounts(ClusterState state, Observation observation) {
     this.observation = observation;
     for (Placement placement : state.getPartitionPlacements()) {
-      counts.merge(
-          getShard(placement.group(), observation.getLeaderNode(placement.group())),
-          1,
-          Integer::sum);
+      int leader = observation.getLeaderNode(placement.group());
+      if (leader != RaftGroup.NO_LEADER) {
+        counts.merge(getShard(placement.group(), leader), 1, Integer::sum);
+      }
     }
   }
 
@@ -58,6 +59,12 @@ final class ShardLeaderCounts {
     ShardId leaving = getShard(leavingGroup, node);
     ShardId arriving = getShard(arrivingGroup, node);
     return leaving.equals(arriving) || getCount(arriving) < getCount(leaving);
+  }
+
+  /** Returns how many more partitions the source's shard leads than the destination's. */
+  int computeSurplus(LeaderTransfer transfer) {
+    return getCount(getShard(transfer.group(), transfer.sourceNode()))
+        - getCount(getShard(transfer.group(), transfer.destinationNode()));
   }
 
   void recordTransfer(LeaderTransfer transfer) {

@@ -11,10 +11,16 @@ import java.util.List;
  * @param syncMicros the mean duration of a sync of the log, or 0 if there was none
  * @param requestMillis the median latency of the live pushes that it has answered, or 0
  * @param load the work that the node's replicas served per second
+ * @param waitingPushCount the bulk pushes that wait for their admission now
  * @param roundTrips the shortest recent round trip to each node that shares a group with it
  */
 public record NodePressure(
-    CpuUsage cpu, long syncMicros, long requestMillis, long load, List<RoundTrip> roundTrips) {
+    CpuUsage cpu,
+    long syncMicros,
+    long requestMillis,
+    long load,
+    int waitingPushCount,
+    List<RoundTrip> roundTrips) {
   static final RecordCodec<NodePressure> CODEC = RecordCodec.of(NodePressure.class);
 
   public ClusterStatus.Sample createSample() {

@@ -29,7 +29,9 @@ public record NodeSpeed(int permille, Signal signal, String reason) {
     @Tag(4)
     REQUESTS,
     @Tag(5)
-    PRESSURE
+    PRESSURE,
+    @Tag(6)
+    WAITING_PUSHES
   }
 
   public boolean isReduced() {
