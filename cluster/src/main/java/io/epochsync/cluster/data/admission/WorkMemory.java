@@ -219,8 +219,8 @@ public final class WorkMemory {
   }
 
   /**
-   * Small operations that wait for a large job keep their bytes, so no further one may join them
-   * once they fill the window.
+   * Small loads that wait for a large job keep their bytes, so no further one may join them once
+   * they fill the window. The other kinds do not count, because they can wait without a limit.
    */
   private boolean canStart(SizeClass sizeClass, Waiter waiter) {
     if (sizeClass.equals(large)) {
@@ -231,7 +231,10 @@ public final class WorkMemory {
   }
 
   private long sumSmallBytesOfLargeWaiters() {
-    return largeWaitCounts.keySet().stream().mapToLong(waiter -> waiter.smallBytes).sum();
+    return largeWaitCounts.keySet().stream()
+        .filter(waiter -> waiter.kind == Kind.LOAD)
+        .mapToLong(waiter -> waiter.smallBytes)
+        .sum();
   }
 
   private void scheduleStart() {
@@ -250,16 +253,21 @@ public final class WorkMemory {
     for (Waiter next = findNextWaiter(sizeClass);
         next != null && canStart(sizeClass, next);
         next = findNextWaiter(sizeClass)) {
-      sizeClass.waitersByKind.get(next.reservation.kind.ordinal()).remove();
+      sizeClass.waitersByKind.get(next.reservation.kind.ordinal()).remove(next);
       sizeClass.waiterCount--;
       next.start.run();
     }
   }
 
   private @Nullable Waiter findNextWaiter(SizeClass sizeClass) {
+    // An older waiter of the same kind can wait for the holder whose next job is behind it.
     return sizeClass.waitersByKind.stream()
-        .flatMap(waiters -> Stream.ofNullable(waiters.peek()))
-        .filter(waiter -> !waitsForItsKind(sizeClass, waiter))
+        .filter(waiters -> !waiters.isEmpty())
+        .flatMap(
+            waiters ->
+                waitsForItsKind(sizeClass, waiters.element())
+                    ? waiters.stream().filter(waiter -> waiter.reservation.largeBytes > 0)
+                    : Stream.of(waiters.element()))
         .min(START_ORDER)
         .orElse(null);
   }

@@ -129,6 +129,22 @@ final class WorkMemoryTest {
   }
 
   @Test
+  void holderContinuesAheadOfAnOlderWaiterOfItsKind() {
+    WorkMemory.Reservation older = memory.createReservation(Kind.ENTRY);
+    WorkMemory.Reservation holder = memory.createReservation(Kind.ENTRY);
+    holder.submitJob(WINDOW_BYTES, () -> startJob("image"));
+    older.submitJob(WINDOW_BYTES, () -> startJob("older"));
+
+    startedJobs.get("image").complete("");
+    holder.submitJob(WINDOW_BYTES, () -> startJob("pages"));
+    assertStarted("image", "pages");
+    startedJobs.get("pages").complete("");
+    holder.release();
+
+    assertStarted("image", "pages", "older");
+  }
+
+  @Test
   void committedEntryOvertakesWaitingLoads() {
     var _ = memory.runJob(WINDOW_BYTES, () -> startJob("running"));
     var _ = memory.runJob(WINDOW_BYTES, () -> startJob("load"));
