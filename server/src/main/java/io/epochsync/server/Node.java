@@ -48,6 +48,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -84,6 +85,7 @@ public final class Node implements AutoCloseable {
           new CpuProbe()::measureNanos);
   private volatile Supplier<Readiness> readiness = () -> Readiness.createWaiting("the node starts");
   private volatile boolean isWarmUpPending;
+  private volatile IntSupplier catchUpCount = () -> 0;
 
   private Node(NodeConfig config, MemoryPool memory, Consumer<Throwable> haltHandler) {
     this.config = config;
@@ -128,6 +130,11 @@ public final class Node implements AutoCloseable {
   /** See {@link CpuUsage#pressurePermille}. */
   public int getCpuPressurePermille() {
     return pressure.getUsage().pressurePermille();
+  }
+
+  /** See {@link HttpServer#getCatchUpCount}. */
+  public int getCatchUpCount() {
+    return catchUpCount.getAsInt();
   }
 
   public MemoryPool getMemoryPool() {
@@ -354,13 +361,15 @@ public final class Node implements AutoCloseable {
             () -> 2 * loop.getBatchingMillis(),
             clusterNode::getClientUrls,
             clusterNode::findOpenHistoryId);
-    addResource(
+    HttpServer server =
+        addResource(
             new HttpServer(
                 config,
                 ApiRoutes.createRoutes(
                     services, registry, workers.getExecutor(WorkClass.BULK_PUSH)),
-                dependencies))
-        .listen(config.client().listen());
+                dependencies));
+    catchUpCount = server::getCatchUpCount;
+    server.listen(config.client().listen());
   }
 
   private @Nullable FileServices startFileServices(ClusterNode clusterNode) throws IOException {

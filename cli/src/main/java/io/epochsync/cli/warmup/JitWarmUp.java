@@ -37,6 +37,9 @@ public final class JitWarmUp implements AutoCloseable {
   /** The reference workload has about 350 during its reassignment wave, and 800 in its storm. */
   private static final int MAX_CPU_PRESSURE_PERMILLE = 500;
 
+  /** A storm on many cores, or one that the link limits, can stay below that pressure. */
+  private static final int MAX_CATCH_UP_COUNT = 50;
+
   private final Node node;
   private final NodeConfig config;
   private final List<Path> scratchParents = ScratchDirectory.listDefaultParents();
@@ -124,6 +127,7 @@ public final class JitWarmUp implements AutoCloseable {
   private boolean isNodeBusy() {
     return isStopRequested
         || !node.isReady()
+        || node.getCatchUpCount() > MAX_CATCH_UP_COUNT
         || node.getCpuPressurePermille() > MAX_CPU_PRESSURE_PERMILLE;
   }
 

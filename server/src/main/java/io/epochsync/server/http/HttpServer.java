@@ -177,6 +177,11 @@ public final class HttpServer implements AutoCloseable {
     return (InetSocketAddress) binding.channel().localAddress();
   }
 
+  /** Returns the number of devices with a bulk push, a catch-up or a resync in progress. */
+  public int getCatchUpCount() {
+    return context.catchUps().getActiveCount();
+  }
+
   /** Resets every connection and stops the I/O threads. */
   @Override
   public void close() {
