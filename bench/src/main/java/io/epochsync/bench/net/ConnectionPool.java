@@ -131,16 +131,20 @@ public final class ConnectionPool implements AutoCloseable {
         return Response.createFailure("the node accepts no connection", clock.getMicros());
       }
       clock.sleepUntil(link.getOutageEndMicros());
-      Connection connection = node.idleConnections.poll();
-      while (connection != null && !connection.isOpen()) {
-        connection = node.idleConnections.poll();
-      }
-      return connection == null
-          ? exchangeOnNewConnection(node, request, watch)
-          : exchangeOnConnection(node, connection, request, watch);
+      return exchangeOnAnyConnection(node, request, watch);
     } finally {
       node.permits.release();
     }
+  }
+
+  private Response exchangeOnAnyConnection(Node node, Request request, NodeWatch watch) {
+    Connection connection = node.idleConnections.poll();
+    while (connection != null && !connection.isOpen()) {
+      connection = node.idleConnections.poll();
+    }
+    return connection == null
+        ? exchangeOnNewConnection(node, request, watch)
+        : exchangeOnConnection(node, connection, request, watch);
   }
 
   /** Returns a value that changes whenever the link drops. */
@@ -179,7 +183,7 @@ public final class ConnectionPool implements AutoCloseable {
   private CompletableFuture<byte[]> sendWatch(String baseUrl, String path) {
     return CompletableFuture.supplyAsync(
         () ->
-            exchangeOnNewConnection(getNode(baseUrl), Request.createGet(path, ""), NodeWatch.NONE)
+            exchangeOnAnyConnection(getNode(baseUrl), Request.createGet(path, ""), NodeWatch.NONE)
                 .body(),
         Thread::startVirtualThread);
   }

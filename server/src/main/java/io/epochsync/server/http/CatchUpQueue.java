@@ -2,8 +2,10 @@ package io.epochsync.server.http;
 
 import io.epochsync.cluster.api.Caller;
 import io.epochsync.protocol.ApiException;
+import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.NavigableMap;
+import java.util.Queue;
 import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
@@ -13,7 +15,11 @@ import org.jspecify.annotations.Nullable;
  * Bounds the devices that catch up at once, and admits the others in the order of their first
  * attempts. A waiting device holds no request and needs no connection: it has a sequence number,
  * and is told when to return. An admitted device's further requests do not wait again, so started
- * catch-ups finish first. See journal/connection-limit.md. Thread-safe.
+ * catch-ups finish first.
+ *
+ * <p>A device is active while it waits inside the node: during its bulk pushes, and in a pull until
+ * its download starts. Its own link therefore does not affect the rate that sets the limit. See
+ * journal/connection-limit.md. Thread-safe.
  */
 final class CatchUpQueue {
   /** A device returns when this part of the limit is ahead of it, so it may be somewhat early. */
@@ -25,11 +31,28 @@ final class CatchUpQueue {
   /** Admitted devices, online ones and moved readers have this multiple of the limit. */
   private static final int CONTINUATION_FACTOR = 2;
 
-  /** The rate can rise meanwhile, and each repeated pull delivers the latest removals. */
-  static final long MAX_RETRY_AFTER_MILLIS = 20_000;
+  /** A client that hears nothing for 11 s opens a second connection, to watch the node. */
+  private static final long TARGET_WAIT_MILLIS = 6_000;
+
+  /** The limit is at least this part of its maximum. */
+  private static final int MIN_LIMIT_DIVISOR = 8;
+
+  /** Until the smallest limit has been exceeded for this long, the rate predicts little. */
+  private static final long BURST_MILLIS = 5_000;
+
+  /** A device is active for this long at most, so that an unavailable partition blocks no other. */
+  static final long MAX_ACTIVE_MILLIS = 15_000;
+
+  /** A longer delay is shortened by this factor, because the rate can rise meanwhile. */
+  private static final double LONG_DELAY_FACTOR = 0.7;
+
+  private static final long LONG_DELAY_MILLIS = 8_000;
+
+  /** Each repeated pull delivers the latest removals. */
+  private static final long MAX_RETRY_AFTER_MILLIS = 60_000;
 
   /** A client of an earlier release tries the other replicas before it returns. */
-  static final long EXPIRY_MILLIS = 120_000;
+  static final long EXPIRY_MILLIS = 180_000;
 
   private static final double RATE_WINDOW_MILLIS = 5_000;
 
@@ -43,7 +66,12 @@ final class CatchUpQueue {
   private final SequencedMap<DeviceKey, Device> devices = new LinkedHashMap<>();
 
   private final NavigableMap<Long, Long> firstSequenceBySecond = new TreeMap<>();
+
+  /** Those of the last {@link #MAX_ACTIVE_MILLIS}, in order. */
+  private final Queue<Device> admittedDevices = new ArrayDeque<>();
+
   private int activeCount;
+  private long lastCalmMillis;
   private long nextSequence;
 
   /** The devices that have stopped waiting, because they were admitted or have expired. */
@@ -64,6 +92,8 @@ final class CatchUpQueue {
     long lastRequestMillis;
     int requestCount;
     boolean isAdmitted;
+    long admissionMillis;
+    boolean isOverdue;
 
     Device(long sequence) {
       this.sequence = sequence;
@@ -75,6 +105,7 @@ final class CatchUpQueue {
     this.maxActiveCount = maxActiveCount;
     this.maxDeviceCount = maxDeviceCount;
     this.clockMillis = clockMillis;
+    lastCalmMillis = clockMillis.getAsLong();
   }
 
   /** {@code queuedMillis} is how long ago any node has queued the device, or 0. */
@@ -83,6 +114,7 @@ final class CatchUpQueue {
   }
 
   synchronized int getActiveCount() {
+    removeExpiredDevices(clockMillis.getAsLong());
     return activeCount;
   }
 
@@ -96,6 +128,7 @@ final class CatchUpQueue {
     updateRate(nowMillis);
     if (getWaitingCount() == 0) {
       waitingSinceMillis = nowMillis;
+      lastCalmMillis = activeCount <= getMinLimit() ? nowMillis : lastCalmMillis;
     }
     DeviceKey key = new DeviceKey(caller.user(), caller.device());
     // The page with its removals has given a waiting device a new cursor.
@@ -104,13 +137,18 @@ final class CatchUpQueue {
         devices.computeIfAbsent(key, _ -> new Device(assignSequence(nowMillis, queuedMillis)));
     devices.putLast(key, device);
     device.lastRequestMillis = nowMillis;
-    if (device.requestCount == 0) {
+    if (device.requestCount == 0 && !device.isOverdue) {
       requireTurn(device, device.isAdmitted || isExempt, nowMillis);
       activeCount++;
-      // The end of its previous request was not the end of its catch-up.
-      recentFinishedCount -= device.isAdmitted ? 1 : 0;
-      dequeuedCount += device.isAdmitted ? 0 : 1;
-      device.isAdmitted = true;
+      if (device.isAdmitted) {
+        // The end of its previous request was not the end of its wait.
+        recentFinishedCount--;
+      } else {
+        dequeuedCount++;
+        device.isAdmitted = true;
+        device.admissionMillis = nowMillis;
+        admittedDevices.add(device);
+      }
     }
     device.requestCount++;
     return device;
@@ -134,26 +172,40 @@ final class CatchUpQueue {
     // Each device that has overtaken this one makes the count too low by one.
     long aheadCount =
         activeCount + (hasPrecedence ? 0 : Math.max(0, device.sequence - dequeuedCount));
-    long limit = (long) maxActiveCount * (hasPrecedence ? CONTINUATION_FACTOR : 1);
-    if (aheadCount < limit || activeCount < maxActiveCount * UNORDERED_FRACTION) {
+    long limit = hasPrecedence ? (long) maxActiveCount * CONTINUATION_FACTOR : getLimit(nowMillis);
+    if (aheadCount < limit || activeCount < limit * UNORDERED_FRACTION) {
       return;
     }
-    double estimateMillis =
-        (aheadCount - limit * RETURN_FRACTION)
-            * Math.max(1, recentActiveMillis)
-            / Math.max(1, recentFinishedCount);
+    double estimateMillis = (aheadCount - limit * RETURN_FRACTION) / getFinishedPerMilli();
+    double delayMillis =
+        Math.clamp(LONG_DELAY_MILLIS, LONG_DELAY_FACTOR * estimateMillis, estimateMillis);
     // The rate at the start of a storm predicts little, so a new queue gives short delays.
     long maxMillis = Math.min(MAX_RETRY_AFTER_MILLIS, nowMillis - waitingSinceMillis);
     throw ApiException.createQueued(
         aheadCount
             + " devices are ahead of this one, and "
-            + maxActiveCount
-            + " may catch up at once (limits.maxCatchUps)",
-        (long) Math.min(estimateMillis, (double) maxMillis));
+            + limit
+            + " may catch up at once (see limits.maxCatchUps)",
+        (long) Math.min(delayMillis, (double) maxMillis));
+  }
+
+  private long getLimit(long nowMillis) {
+    return nowMillis - lastCalmMillis < BURST_MILLIS
+        ? maxActiveCount
+        : Math.clamp(
+            Math.round(getFinishedPerMilli() * TARGET_WAIT_MILLIS), getMinLimit(), maxActiveCount);
+  }
+
+  private int getMinLimit() {
+    return Math.ceilDiv(maxActiveCount, MIN_LIMIT_DIVISOR);
+  }
+
+  private double getFinishedPerMilli() {
+    return Math.max(1, recentFinishedCount) / Math.max(1, recentActiveMillis);
   }
 
   private synchronized void finishRequest(Device device) {
-    if (--device.requestCount == 0) {
+    if (--device.requestCount == 0 && !device.isOverdue) {
       updateRate(clockMillis.getAsLong());
       activeCount--;
       recentFinishedCount++;
@@ -170,6 +222,12 @@ final class CatchUpQueue {
   }
 
   private void removeExpiredDevices(long nowMillis) {
+    while (!admittedDevices.isEmpty()
+        && nowMillis - admittedDevices.element().admissionMillis > MAX_ACTIVE_MILLIS) {
+      Device overdue = admittedDevices.remove();
+      overdue.isOverdue = true;
+      activeCount -= overdue.requestCount > 0 ? 1 : 0;
+    }
     while (!devices.isEmpty()
         && (devices.size() > maxDeviceCount
             || nowMillis - devices.firstEntry().getValue().lastRequestMillis > EXPIRY_MILLIS)) {
@@ -212,6 +270,13 @@ final class CatchUpQueue {
         finishRequest(device);
       }
       isReleased = true;
+    }
+
+    /** Call it when a large page starts to leave the node. */
+    synchronized void releaseIfAcquired() {
+      if (device != null) {
+        release();
+      }
     }
 
     synchronized boolean wasAcquired() {

@@ -218,7 +218,7 @@ final class Exchange {
   void finishCatchUp() {
     CatchUpQueue.Permit permit = catchUpPermit;
     if (permit != null) {
-      permit.release();
+      permit.releaseIfAcquired();
     }
   }
 
@@ -470,7 +470,10 @@ final class Exchange {
 
   private void releaseRequest() {
     if (admitted != null) {
-      finishCatchUp();
+      CatchUpQueue.Permit permit = catchUpPermit;
+      if (permit != null) {
+        permit.release();
+      }
       if (reservation != null) {
         reservation.release();
       }

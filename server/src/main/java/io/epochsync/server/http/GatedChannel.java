@@ -179,7 +179,12 @@ final class GatedChannel implements ResponseChannel {
       writeChunk(transmission, buffers, null);
     } else {
       connection.executeInEgressWindow(
-          () -> writeChunk(transmission, buffers, null),
+          () -> {
+            writeChunk(transmission, buffers, null);
+            if (isCurrentStarted) {
+              finishCatchUp();
+            }
+          },
           selectQueueNanos(page.pageClass(), startNanos, System.nanoTime()));
     }
   }
@@ -275,7 +280,11 @@ final class GatedChannel implements ResponseChannel {
             ? this::completeCurrent
             : () ->
                 connection.executeInEgressWindow(
-                    () -> sendJson(transmission, requireNonNull(json)), EgressWindow.STARTED);
+                    () -> {
+                      finishCatchUp();
+                      sendJson(transmission, requireNonNull(json));
+                    },
+                    EgressWindow.STARTED);
     GuardedWrite guard =
         (socket, bytes) -> connection.getTracker().writeBytes(transmission, socket, bytes);
     connection

@@ -177,7 +177,7 @@ public final class HttpServer implements AutoCloseable {
     return (InetSocketAddress) binding.channel().localAddress();
   }
 
-  /** Returns the number of devices with a bulk push, a catch-up or a resync in progress. */
+  /** Returns the number of devices whose bulk push or download waits inside the node. */
   public int getCatchUpCount() {
     return context.catchUps().getActiveCount();
   }

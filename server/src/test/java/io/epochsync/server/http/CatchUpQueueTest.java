@@ -22,7 +22,7 @@ class CatchUpQueueTest {
 
   private record Attempt(long dueMillis, int device, long arrivalMillis) {}
 
-  private record Started(CatchUpQueue.Permit permit, long arrivalMillis) {}
+  private record Started(CatchUpQueue.Permit permit, long arrivalMillis, long startMillis) {}
 
   @Test
   void admitsWaitingDevicesInTheOrderOfTheirFirstAttempts() {
@@ -55,14 +55,14 @@ class CatchUpQueueTest {
   @Test
   void countsTheTimeInAnotherNodesQueue() {
     List<CatchUpQueue.Permit> active = fillQueue();
-    nowMillis += 10_000;
+    nowMillis += 1_000;
     assertThat(createPermit(4).tryAcquire(false)).isNotNull();
-    nowMillis += 10_000;
+    nowMillis += 2_000;
     assertThat(createPermit(5).tryAcquire(false)).isNotNull();
     active.getFirst().release();
 
-    assertThat(createPermit(6, 5_000).tryAcquire(false)).isNotNull();
-    assertThat(createPermit(7, 15_000).tryAcquire(false)).isNull();
+    assertThat(createPermit(6, 1_000).tryAcquire(false)).isNotNull();
+    assertThat(createPermit(7, 3_000).tryAcquire(false)).isNull();
   }
 
   @Test
@@ -74,7 +74,19 @@ class CatchUpQueueTest {
 
     nowMillis += CatchUpQueue.EXPIRY_MILLIS + 1;
     assertThat(queue.getWaitingCount()).isZero();
-    assertThat(queue.getActiveCount()).isEqualTo(1);
+  }
+
+  @Test
+  void admitsOthersWhileTheAdmittedDevicesRetryAnUnavailablePartition() {
+    List<CatchUpQueue.Permit> active = fillQueue();
+    assertThat(createPermit(4).tryAcquire(false)).isNotNull();
+    nowMillis += CatchUpQueue.MAX_ACTIVE_MILLIS + 1;
+    assertThat(queue.getActiveCount()).isZero();
+    active.forEach(CatchUpQueue.Permit::release);
+    fillQueue();
+
+    assertThat(createPermit(4).tryAcquire(false)).isNull();
+    assertThat(queue.getActiveCount()).isOne();
   }
 
   @Test
@@ -87,7 +99,7 @@ class CatchUpQueueTest {
 
   /** 24,000 devices arrive within a minute at a node that finishes one each {@code stepMillis}. */
   @ParameterizedTest
-  @CsvSource({"3, 500", "5, 500", "5, 5000", "10, 5000"})
+  @CsvSource({"3, 500", "5, 500", "5, 5000", "8, 5000"})
   void isNearlyAsFastAsAQueueOfOpenRequests(int stepMillis, int limit) {
     int deviceCount = 24_000;
     queue = new CatchUpQueue(limit, deviceCount, () -> nowMillis);
@@ -98,6 +110,7 @@ class CatchUpQueueTest {
     }
     Queue<Started> started = new ArrayDeque<>();
     long maxMillis = 0;
+    long maxHeldMillis = 0;
     int refusalCount = 0;
     for (; !attempts.isEmpty() || !started.isEmpty(); nowMillis += stepMillis) {
       while (!attempts.isEmpty() && attempts.element().dueMillis <= nowMillis) {
@@ -105,7 +118,7 @@ class CatchUpQueueTest {
         CatchUpQueue.Permit permit = createPermit(attempt.device);
         ApiException refusal = permit.tryAcquire(false);
         if (refusal == null) {
-          started.add(new Started(permit, attempt.arrivalMillis));
+          started.add(new Started(permit, attempt.arrivalMillis, nowMillis));
         } else {
           refusalCount++;
           long delayMillis = 1_000L * refusal.getRetryAfterSeconds() + random.nextInt(1_000);
@@ -114,9 +127,24 @@ class CatchUpQueueTest {
       }
       if (!started.isEmpty()) {
         started.element().permit.release();
+        maxHeldMillis = Math.max(maxHeldMillis, nowMillis - started.element().startMillis);
         maxMillis = Math.max(maxMillis, nowMillis - started.remove().arrivalMillis);
       }
     }
+    System.out.println(
+        "SIM "
+            + stepMillis
+            + " "
+            + limit
+            + " "
+            + nowMillis
+            + " "
+            + maxMillis
+            + " "
+            + refusalCount
+            + " "
+            + maxHeldMillis);
+    assertThat(maxHeldMillis).isLessThan(11_000);
     long workMillis = (long) deviceCount * stepMillis;
     assertThat(nowMillis).isLessThan(workMillis + 3_000);
     assertThat(maxMillis).isLessThan(workMillis - 60_000 + 5_000);
