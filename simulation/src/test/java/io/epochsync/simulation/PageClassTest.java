@@ -10,6 +10,7 @@ import io.epochsync.protocol.Event;
 import io.epochsync.protocol.Limits;
 import io.epochsync.protocol.Operation;
 import io.epochsync.protocol.Operations;
+import io.epochsync.simulation.cluster.SimulatedSocket;
 import io.epochsync.simulation.workload.DirectReader;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -35,6 +36,25 @@ final class PageClassTest {
 
     pushRecords("online", 20);
     assertThat(pullPages()).containsOnly(PageClass.LIVE);
+  }
+
+  @Test
+  void pageThatWaitsForTheLinkIsPrecededByAKeepalive() {
+    reader.takeEvents();
+    pushRecords("offline", 2_100);
+    DirectReader.Pull pull =
+        reader.startPull(
+            scenario.leader, Limits.MIN_PAGE_BYTES, SyncService.PageEncoding.BINARY, false);
+    pull.socket().setSpeed(SimulatedSocket.Speed.STALLED);
+    scenario.scheduler.runFor(9_000);
+    int pageBytes = pull.socket().getUnfinishedBytes();
+
+    scenario.scheduler.runFor(2_000);
+    assertThat(pull.socket().getUnfinishedBytes()).isBetween(1, pageBytes - 1);
+
+    pull.socket().setSpeed(SimulatedSocket.Speed.FAST);
+    scenario.awaitResult(pull.end());
+    assertThat(reader.takeEvents()).hasSize(2_100);
   }
 
   @Test

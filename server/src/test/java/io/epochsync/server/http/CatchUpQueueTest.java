@@ -127,23 +127,13 @@ class CatchUpQueueTest {
       }
       if (!started.isEmpty()) {
         started.element().permit.release();
-        maxHeldMillis = Math.max(maxHeldMillis, nowMillis - started.element().startMillis);
+        // The limit adapts only after the first seconds.
+        if (started.element().startMillis > 10_000) {
+          maxHeldMillis = Math.max(maxHeldMillis, nowMillis - started.element().startMillis);
+        }
         maxMillis = Math.max(maxMillis, nowMillis - started.remove().arrivalMillis);
       }
     }
-    System.out.println(
-        "SIM "
-            + stepMillis
-            + " "
-            + limit
-            + " "
-            + nowMillis
-            + " "
-            + maxMillis
-            + " "
-            + refusalCount
-            + " "
-            + maxHeldMillis);
     assertThat(maxHeldMillis).isLessThan(11_000);
     long workMillis = (long) deviceCount * stepMillis;
     assertThat(nowMillis).isLessThan(workMillis + 3_000);

@@ -271,6 +271,7 @@ final class PullSession implements GatedTransmission.Sender {
 
   @Override
   public void onWithdrawn() {
+    keepalive.sendOverduePage();
     serveNextPage();
   }
 
@@ -389,9 +390,13 @@ final class PullSession implements GatedTransmission.Sender {
   }
 
   private void startKeepalive() {
-    if (pull.isStream() && position instanceof StartPosition.At) {
+    if (canSendKeepalive()) {
       keepalive.start();
     }
+  }
+
+  private boolean canSendKeepalive() {
+    return pull.isStream() && position instanceof StartPosition.At;
   }
 
   /** A queued page is planned at its turn, so the removals that arrive meanwhile can precede it. */
@@ -579,6 +584,9 @@ final class PullSession implements GatedTransmission.Sender {
     } else if (replica.gate.trySend(
         response, plan.scope(), requireNonNull(memory), pull.channel(), this)) {
       memory = null;
+      if (canSendKeepalive() && classifier.getCurrentClass() != PageClass.LIVE) {
+        keepalive.scheduleWithdrawal();
+      }
     } else {
       serveNextPage();
     }

@@ -26,6 +26,7 @@ final class StreamKeepalive implements GatedTransmission.Sender {
   private long lastPageMillis;
   private boolean hasSentPage;
   private boolean isWriting;
+  private boolean isOverdue;
   private @Nullable Runnable continuation;
 
   /** {@code pageSupplier} returns the frames of a keepalive, or null if the pull has ended. */
@@ -43,13 +44,34 @@ final class StreamKeepalive implements GatedTransmission.Sender {
 
   void recordPage() {
     hasSentPage = true;
+    isOverdue = false;
     lastPageMillis = loop.getMonotonicMillis();
+    cancelTimer();
   }
 
   /** Sends a page after each silent interval, until {@link #tryStop}. */
   void start() {
-    long delayMillis = lastPageMillis + INTERVAL_MILLIS - loop.getMonotonicMillis();
-    timer = loop.schedule(Math.max(MIN_DELAY_MILLIS, delayMillis), this::sendPage);
+    timer = loop.schedule(getDelayMillis(), this::sendPage);
+  }
+
+  /**
+   * Withdraws the channel's page if it still waits for the node's link after a silent interval. Its
+   * sender then calls {@link #sendOverduePage}. The page keeps its position in the link's queue.
+   */
+  void scheduleWithdrawal() {
+    timer =
+        loop.schedule(
+            getDelayMillis(),
+            () -> {
+              isOverdue = true;
+              pull.channel().withdraw();
+            });
+  }
+
+  void sendOverduePage() {
+    if (isOverdue) {
+      sendPage();
+    }
   }
 
   /**
@@ -57,10 +79,7 @@ final class StreamKeepalive implements GatedTransmission.Sender {
    * runs when it can, or never if the connection closes.
    */
   boolean tryStop(Runnable retry) {
-    if (timer != null) {
-      timer.cancel();
-      timer = null;
-    }
+    cancelTimer();
     continuation = isWriting ? retry : null;
     return !isWriting;
   }
@@ -76,6 +95,17 @@ final class StreamKeepalive implements GatedTransmission.Sender {
   @Override
   public void onWithdrawn() {
     onWritten();
+  }
+
+  private long getDelayMillis() {
+    return Math.max(MIN_DELAY_MILLIS, lastPageMillis + INTERVAL_MILLIS - loop.getMonotonicMillis());
+  }
+
+  private void cancelTimer() {
+    if (timer != null) {
+      timer.cancel();
+      timer = null;
+    }
   }
 
   private void sendPage() {
