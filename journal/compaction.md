@@ -22,7 +22,7 @@ In the next full-size run, which had all of them and the tiers, the maintenance 
 That was 0.3 of 48 cores, and no compaction ran. Its nodes had started from a saved copy 80 s earlier, so a wave directly after a load will cost more.
 
 In that run's storm they had 5.6%, although the segments stayed below their budget: on one node they peaked at 618 of 721 MB, and fell from 15 s on. A shard's queues had been empty for a
-second, which counted as the end of the storm. `BurstDetector` now bridges such pauses while the machine is busy. That postpones the flushes, as
+second, which counted as the end of the storm. A detector ([now of storms](background-work.md)) bridges such pauses. That postpones the flushes, as
 the free third of the budget intends, and does not remove them.
 
 ## Design

@@ -24,8 +24,8 @@ import java.util.function.ToLongFunction;
 /**
  * Keeps the segments and buffered changes of all partitions within their budget by flushing the
  * largest segments, and pauses bulk writes while checkpoints fall behind. A third of the budget is
- * kept free for bursts, which then need no checkpoint, and a storm may exceed the budget by another
- * third. Owned by the event loop.
+ * kept free for bursts, which then need no checkpoint, and segments may exceed the budget by
+ * another third before their flushes run concurrently or in a storm. Owned by the event loop.
  *
  * <p>It also bounds the log that a restart replays, by checkpointing and syncing while the shard
  * has no bulk load. Under bulk load, the budget and the size of the log are the bounds.
@@ -106,19 +106,21 @@ public final class CheckpointScheduler {
         usedBytes + sumValues(machines, PartitionStateMachine::getCheckpointingBytes)
                 > budgetBytes * 3 / 2
             || (lacksPages && pages.getUsedBytes() > pages.getBudgetBytes() * 5 / 4));
-    boolean isInBurst = bulkLoad.storms.isInBurst();
-    long limitBytes = bulkLoad.storms.isInStorm() ? budgetBytes * 4 / 3 : budgetBytes;
+    long bufferedBytes = sumValues(machines, CheckpointScheduler::getBufferedBytes);
+    Action action =
+        selectAction(
+            usedBytes - bufferedBytes, bufferedBytes, budgetBytes, bulkLoad.storms.isInBurst());
+    boolean lacksMemory = usedBytes > (action == Action.FLUSH ? budgetBytes * 4 / 3 : budgetBytes);
     // On a full disk a checkpoint blocks its thread, which long reads also need.
-    boolean isUrgent = (usedBytes > limitBytes || lacksPages) && !host.getLogStatus().isDiskFull();
+    boolean isUrgent = (lacksMemory || lacksPages) && !host.getLogStatus().isDiskFull();
     if (runningCount >= (isUrgent ? MAX_RUNNING_CHECKPOINTS : 1)) {
       return;
     }
-    if (lacksPages && usedBytes <= limitBytes) {
+    if (lacksPages && !lacksMemory) {
       findLargest(machines, CheckpointScheduler::getChangedPageBytes).ifPresent(this::releasePages);
       return;
     }
-    long bufferedBytes = sumValues(machines, CheckpointScheduler::getBufferedBytes);
-    switch (selectAction(usedBytes - bufferedBytes, bufferedBytes, limitBytes, isInBurst)) {
+    switch (bulkLoad.storms.isInStorm() && !lacksMemory ? Action.NONE : action) {
       case CHECKPOINT ->
           findLargest(machines, CheckpointScheduler::getBufferedBytes)
               .ifPresent(this::runCheckpoint);
