@@ -79,3 +79,20 @@ those of bundles, but shows no gain at this size. With three replicas, only a th
 - **A cached bundle has the offset of its first reader,** so each member with a later grant built it again. New members now share one offset.
 - **A key that is computed at the end of a job** would have cached a bundle from before a record purge for the readers after it. It is fixed when the build is planned.
 - **Passes lag behind a bulk load.** In the run above, their rest took a fifth of the workers' time in the wave. None ran in the storm.
+
+## Which replicas have bundles
+
+Under load only leaders ran passes, so a failover directly after loading found no bundles. After a quiet minute all three replicas had them, which is too much disk.
+
+**The 1.7 times above were mostly level 0,** whose size does not depend on the scale. One of three nodes at scale 0.02 had 1,330 MB of files after a run, of which 359 were in level 0. Its live rows had 970 MB, with 76 MB of
+bundles for a third of the teams. Bundles for all teams would add a quarter to the other rows, before any deleted ones. At scale 0.25, the largest peak of a node was 16.8 GB, which is 1.2 times that of 0.4.0.
+
+| Decision | Reason |
+| --- | --- |
+| The leader and its successor have bundles. | They add a sixth to a cluster's live rows (derived), and the successor wins the election. |
+| Under load, the successor runs a pass only when its bundles are unusable, and none for a grant. | That is one pass in the reference backlog, or about 4 µs for each write (derived). |
+| Another replica keeps its bundles until a pass is due, and then deletes them. | A leader that has moved away often returns. |
+| A scan that continues on another replica can lower its offset to that replica's pass. | Its offset is otherwise that of the first replica's pass or of the head, after which nearly every older stored state is rebuilt. The cursor equals that of a scan which had started there. |
+| Followers do not copy the leader's rows. | It would cost 15 instead of 345 µs for each patient (estimate), but a row from before a purge could arrive after the follower's sweep. |
+
+Tests count the builds after a move. The effect on a storm with a lost zone was not measured alone.
