@@ -58,6 +58,11 @@ public final class PatientCopy extends PagedValue<PatientCopy.Row> {
   private long changeEndOffset;
   private long purgeEndOffset;
 
+  /** A range of the feed, without its end, in which the copy has no change. It is not stored. */
+  private long gapStartOffset;
+
+  private long gapEndOffset;
+
   /** The components of the {@link ImageStamp}. */
   private long imageVersion;
 
@@ -200,6 +205,24 @@ public final class PatientCopy extends PagedValue<PatientCopy.Row> {
    */
   public long getRequiredStateOffset(long resumeOffset) {
     return Math.max(purgeEndOffset, Math.min(resumeOffset, changeEndOffset));
+  }
+
+  /** As {@link #getRequiredStateOffset}, but lower if {@code resumeOffset} is in the known gap. */
+  public long getRequiredBundleOffset(long resumeOffset) {
+    boolean isInGap = gapStartOffset <= resumeOffset && resumeOffset <= gapEndOffset;
+    return getRequiredStateOffset(isInGap ? gapStartOffset : resumeOffset);
+  }
+
+  /**
+   * Call it before a change takes {@code nextOffset}. If that is the first change from {@code
+   * joinOffset} on, it records the gap before it. The resync of the member who has joined there can
+   * then still use a state from the gap, which the change would otherwise hide.
+   */
+  public void recordGap(long joinOffset, long nextOffset) {
+    if (changeEndOffset <= joinOffset) {
+      gapStartOffset = changeEndOffset;
+      gapEndOffset = nextOffset;
+    }
   }
 
   /** Returns the version that the stored image is expected to have. See {@link ImageStamp}. */
@@ -540,7 +563,7 @@ public final class PatientCopy extends PagedValue<PatientCopy.Row> {
 
   @Override
   protected long estimateBytes() {
-    return 310 + patient.length() + (held.isEmpty() ? 0 : 40) + purgedRecordBytes;
+    return 326 + patient.length() + (held.isEmpty() ? 0 : 40) + purgedRecordBytes;
   }
 
   @Override

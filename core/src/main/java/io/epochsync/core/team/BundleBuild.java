@@ -90,7 +90,7 @@ final class BundleBuild implements SharedBuild<Payload> {
                     new Source(
                         copy.getPatient(),
                         copy.getAdmission().epoch(),
-                        copy.getRequiredStateOffset(resumeOffset),
+                        copy.getRequiredBundleOffset(resumeOffset),
                         new StateSource(copy, copy.getRequiredStateOffset(resumeOffset))))
             .toList();
     return new Job<>(resumeOffset, store -> buildPayload(sources, store));

@@ -189,6 +189,10 @@ public final class StoredBundles {
     summary = stored == null ? NO_PASS : stored;
   }
 
+  long getLastJoinOffset() {
+    return lastJoinOffset;
+  }
+
   void recordMember(Member member) {
     lastJoinOffset = Math.max(lastJoinOffset, member.joinOffset());
   }

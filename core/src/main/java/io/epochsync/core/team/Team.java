@@ -396,6 +396,7 @@ public final class Team extends Persistent {
       PatientCopy copy, JournalEntry entry, String user, long committedAtMillis) {
     long offset = feed.getHeadOffset();
     changes.getDigest().add(offset, entry.version());
+    copy.recordGap(bundles.getLastJoinOffset(), offset);
     copy.appendChange(
         entry,
         new Event.Change(
@@ -412,6 +413,7 @@ public final class Team extends Persistent {
   public void appendChange(PatientCopy copy, EncodedChange change) {
     long offset = feed.getHeadOffset();
     changes.getDigest().add(offset, change.getVersion());
+    copy.recordGap(bundles.getLastJoinOffset(), offset);
     copy.appendChange(change, offset);
     feed.sealFullTail();
   }

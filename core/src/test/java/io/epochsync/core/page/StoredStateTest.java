@@ -89,6 +89,39 @@ final class StoredStateTest {
   }
 
   @Test
+  void changesAfterAGrantOutdateNoStoredStateAndHideNoEarlierChange() {
+    writeNote("p1", "replaced");
+    writeNote("p2", "purged");
+    runPass();
+    writeNote("p1", "current");
+    cluster.setMembership(NORTH, NEW_MEMBER, true);
+    writeToAll("third");
+    writeToAll("fourth");
+    cluster.purgePatient("p2", "chart");
+
+    // The two built states are current, and the others are followed by their changes.
+    assertThat(buildFirstSync(NEW_MEMBER))
+        .isEqualTo(new BuiltStates(2, Set.of("second", "fourth")));
+    assertThat(describeEvents(new TestReader(cluster, NORTH, NEW_MEMBER).pullAll()))
+        .contains("state p1 v6", "state p3 v2", "change p3 v3", "change p3 v4");
+  }
+
+  @Test
+  void gapBeforeOneGrantHidesNoChangeFromALaterMember() {
+    runPass();
+    cluster.setMembership(NORTH, NEW_MEMBER, true);
+    writeNote("p1", "replaced");
+    writeNote("p1", "current");
+    Author laterMember = new Author("later", "tablet");
+    cluster.setMembership(NORTH, laterMember, true);
+    assertThat(buildFirstSync(laterMember))
+        .isEqualTo(new BuiltStates(1, Set.of("second", "current")));
+
+    writeNote("p1", "last");
+    assertThat(buildFirstSync(laterMember)).isEqualTo(new BuiltStates(1, Set.of("second", "last")));
+  }
+
+  @Test
   void scanThatMovesToAReplicaWithOlderBundlesUsesThem() {
     TestReplica follower = createFollowerWithOlderBundles();
     startScanOnLeader(reader);
