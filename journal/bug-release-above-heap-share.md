@@ -1,4 +1,6 @@
-# Open: a large group cannot be reviewed or released with a small heap
+# A large group could not be reviewed or released with a small heap
+
+Fixed by [planning in ranges and applying in parts](memory-budget.md). This page has the attempts before that.
 
 The rest of T56, T59 and T60. Above a ninth of a shard's pool, 25 MiB with 384 MiB of heap, a review gets 413 and a release 409. Both name the sizes.
 Nothing is lost: the writes stay held.
@@ -22,7 +24,5 @@ Nothing is lost: the writes stay held.
   Small records need their objects in the plan, however few copies their values have. So no removal of copies suffices.
 - **Smaller followers.** A leader [refuses what a replica's heap does not permit](bug-release-on-smaller-follower.md). It cannot know of a node that is added, or started with a smaller heap, while the release
   is still in the log. Such a node applied 62 writes of 1 MB with 384 MiB, and exited in 3 of 3 runs on 116 writes of 530 KB with the export running.
-- **Decision.** The limit stays. The successes had empty caches, all replicas apply a release at the same time, and an exit is worse than a refusal.
-- **To try.** Apply a release in several entries behind a marker that hides it, plan it record by record, and encode a review in parts. Pushes, purges, handoffs and backups of the patient
-  must all respect that marker.
-- **Test.** `cases/memory/release_of_largest_group`, which is expected to fail, has a scenario for the refusal and one for the exit.
+- **Decision then.** The limit stayed. The successes had empty caches, all replicas apply a release at the same time, and an exit is worse than a refusal.
+- **Test.** `cases/memory/release_of_largest_group`.

@@ -11,6 +11,5 @@ A follower with 384 MiB ran out of heap, and again after its restart.
 - **Rejected.** Counting every silent node as the smallest, because a pause of 2 s would then refuse a valid release.
 - **Cost.** A release above the limit of the smallest replica gets 409, and its writes stay held. So does one above 25 MiB while a replica has been down since before the leader's start.
   The next review or release of a patient loads its image again. Speed was not measured.
-- **Limit.** A node that is added, or started with a smaller heap, can still find a larger release in the log. That is part of the open bug.
-- **Test.** `cases/memory/release_on_smaller_follower`. Without the second fix, the follower of its first scenario exited. Its second scenario is the test of the first fix. The follower now misses that release
-  and applies it after a restart with the smallest heap, because a leader would otherwise refuse it.
+- **Replaced.** A replica now [applies a release in parts](memory-budget.md), so both the limit and `ReleaseLimits` are gone.
+- **Test.** `cases/memory/release_on_smaller_follower`.

@@ -50,7 +50,7 @@ the list of 0.3.0's promises, and the text in quotation marks is from that list 
 - **J37, large operations block the state thread.** Outside the promises: no promise bounds the delay of an unrelated write below L10, "A push has 19 s", and docs/performance.md reports the missed 250 ms as a measurement. The slowest unrelated write of all 29 shapes took 1.6 s on an overloaded machine.
 - **J38, a purge stays `fenced`.** Outside the promises: E3 says "A down node keeps it `fenced`, and is in `pendingReplicas`, until it returns or is removed", which E2 requires. docs/upgrading.md says the same of a stopped replica, and docs/resources.md that a sweep waits for space. No promise bounds the duration of a sweep.
 - **J39, writes during a handoff, and suspensions during an outage.** Outside the promises: B11 says that "writes may be refused, but writes are never accepted and then lost", and docs/protocol.md that a patient in a handoff "takes no writes". docs/lost-tablet.md says that `device revoke-all` and `user suspend` "need every partition, and fail with 503 while one has no majority".
-- **J40, the review of a large patient.** Open: `cases/memory/release_of_largest_group` ([bug-release-above-heap-share.md](bug-release-above-heap-share.md)). A patient of any size can be read, and its smaller groups reviewed ([bug-review-of-large-patient.md](bug-review-of-large-patient.md)). A group above a ninth of the pool, with its records, gets 413 or 409.
+- **J40, the review of a large patient.** Fixed: `cases/memory/release_of_largest_group` ([memory-budget.md](memory-budget.md)). A patient of any size can be read ([bug-review-of-large-patient.md](bug-review-of-large-patient.md)).
 - **J41, the CLI on half-open connections.** Outside the promises, and not reproduced with the real commands: `export --follow` and `admin import` continued after a power loss that left 66 and 4 half-open connections ([review-of-checks.md](review-of-checks.md)). The mock's 30 s are a delay within the default timeout of 60 s, and O2 is "every `admin` command can be repeated".
 - **J42, silent failures and stalled readers.** Outside the promises: each item is a delay, and no change is lost, skipped or leaked. The brief says "During a partition, catch-up may lag and writes may be refused." K15's 13 s are those of the watch, and docs/api.md says "A stream that follows starts none"; it moves after its timeout of 20 s. The delay by distant stalled readers was not measured.
 - **J43, `backup run` stops or stalls.** Fixed for the stall: [bug-resumed-backup-stalls.md](bug-resumed-backup-stalls.md). The exit is outside the promises: R2 is "`backup run` and `restore` continue after a kill", and a run that cannot write must fail.

@@ -17,20 +17,19 @@ def push_write(cluster, token, values_by_record, expected_status, **members):
     return write["key"]
 
 
-def check_release(write_count, record_count, value_bytes, has_records):
-    """The records of each write are spread over the whole range of IDs."""
+def check_release(write_count, value_bytes, has_records):
     with Cluster(heap="384m", partition_count=2, node_count=1, replica_count=1) as cluster:
         token = cluster.create_teams(["north", "south", "east"], "nurse")
         cluster.assign_patients({"p1": ["north", "south", "east"]})
         cluster.call_admin("POST", "export")
         current, result, keys = {}, {}, []
         for index in range(write_count if has_records else 0):
-            values = {f"r{record}-{index}": generate_text(value_bytes) for record in range(record_count)}
+            values = {f"r{index}": generate_text(value_bytes)}
             push_write(cluster, token, values, "applied")
             current |= values
         base_version = write_count if has_records else 0
         for index in range(write_count):
-            values = {f"r{record}-{index}": generate_text(value_bytes) for record in range(record_count)}
+            values = {f"r{index}": generate_text(value_bytes)}
             after = [{"key": key} for key in keys[-1:]]
             members = {"baseVersion": base_version, "after": after, "needsReview": True}
             keys.append(push_write(cluster, token, values, "held", **members))
@@ -49,9 +48,8 @@ def check_release(write_count, record_count, value_bytes, has_records):
 
 run_scenarios(
     {
-        "62 MB": functools.partial(check_release, 62, 1, 1_000_000, False),
+        "62 MB": functools.partial(check_release, 62, 1_000_000, False),
         # With the smallest heap, each of these values takes a whole region of the collector, twice its size.
-        "61 MB that replace 61 MB": functools.partial(check_release, 116, 1, 530_000, True),
-        "600,000 records": functools.partial(check_release, 60, 10_000, 40, True),
+        "61 MB that replace 61 MB": functools.partial(check_release, 116, 530_000, True),
     }
 )

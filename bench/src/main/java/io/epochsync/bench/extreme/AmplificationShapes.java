@@ -72,7 +72,7 @@ final class AmplificationShapes {
     shape.exercisePatient(keys.size());
   }
 
-  /** A group of many small records is reviewed, or else refused for good with its size. */
+  /** A group of many small records is reviewed with any heap. */
   static void checkReviewBytes(ShapeContext shape) {
     List<String> keys = new ArrayList<>();
     for (int index = 0; index < shape.scaleCount(4); index++) {
@@ -90,10 +90,7 @@ final class AmplificationShapes {
     ApiClient.Reply review =
         shape.api.sendRequest(
             shape.api.adminToken, "GET", "admin/" + getHeldPath(shape) + keys.getFirst(), "");
-    checkEqual(
-        "the status of the review",
-        review.status(),
-        review.body().path("detail").asText().contains("bytes") ? 413 : 200);
+    checkEqual("the status of the review", review.status(), 200);
     shape.api.callAdmin("POST", getHeldPath(shape) + "discard", Map.of("keys", keys));
     shape.exercisePatient(0);
   }

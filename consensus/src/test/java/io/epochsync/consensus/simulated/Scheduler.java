@@ -49,6 +49,17 @@ public final class Scheduler {
     return requireNonNull(runningLoop);
   }
 
+  /** Runs {@code action} at once, as work that a real node does on a worker. */
+  public void runAsWorker(Runnable action) {
+    SimulatedEventLoop loop = runningLoop;
+    runningLoop = null;
+    try {
+      action.run();
+    } finally {
+      runningLoop = loop;
+    }
+  }
+
   public long getTimeMicros() {
     return timeMicros;
   }

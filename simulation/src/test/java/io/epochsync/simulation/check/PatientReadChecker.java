@@ -4,6 +4,7 @@ import io.epochsync.cluster.api.GatedResponse;
 import io.epochsync.core.partition.HeldReview;
 import io.epochsync.core.partition.ReleasePlan;
 import io.epochsync.core.patient.ConflictFinder;
+import io.epochsync.core.patient.OutdatedImageException;
 import io.epochsync.core.testing.PatientModel;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.Event;
@@ -36,15 +37,26 @@ record PatientReadChecker(Checkers checkers, String patient, long requestTime)
               this);
       fence.addPatientData(patient, records);
     } else {
-      GatedResponse.HeldWrite held = (GatedResponse.HeldWrite) response;
-      ReleasePlan plan = held.review().plan();
+      checkers
+          .violations()
+          .scheduler()
+          .runAsWorker(() -> readReview((GatedResponse.HeldWrite) response, fence));
+    }
+    return fence;
+  }
+
+  /** As the server's encoder, this reads the store for a large review. */
+  private void readReview(GatedResponse.HeldWrite held, FenceChecker fence) {
+    ReleasePlan plan = held.review().plan();
+    fence.addPatientData(patient, held.review().held().operations());
+    try {
       checkReview(checkers.writes().getTrace(held.summary().key()), held);
-      fence.addPatientData(patient, held.review().held().operations());
       fence.addPatientData(patient, joinRecords(plan, ReleasePlan.RecordChange::current));
       fence.addPatientData(patient, joinRecords(plan, ReleasePlan.RecordChange::result));
       plan.getSteps().forEach(step -> fence.addPatientData(patient, plan.readOperations(step)));
+    } catch (OutdatedImageException _) {
+      checkers.statistics().countEvent("large reviews that a fold has ended");
     }
-    return fence;
   }
 
   private void checkReview(WriteTrace write, GatedResponse.HeldWrite held) {
