@@ -62,3 +62,6 @@ A measured rate shows what the pushes and the links leave, and not what a node c
 | Offer from 0.6 s, accept up to 0.75 s and half of the other's | Kept |
 
 The machine was 1.6 times slower in the second run, so the catch-up times say nothing. **Wrong guess:** nominal work is enough. Five resyncs whose builds hung were only 0.3 s of it, and stayed (`ResyncBalanceTest`). The time without a finished build now counts too.
+
+At full size, `b7be6329` moved 5,141 readers of 40,000 tablets, 2,122 of them from the last node. Its catch-ups ended at 21.5 s and its resyncs at 26.9 s, beside 18 idle cores, because resyncs of stored bundles never moved.
+They now move between a leader and its successor, which both keep bundles. That has only a simulated test.

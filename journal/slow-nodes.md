@@ -134,3 +134,36 @@ After the loss of a zone, each node shares each of its 16 partitions with one su
 | All between 65 and 120%, drawn anew twice a second | None moves in a minute. |
 
 A node that is 1.25 times slower by its pressure alone no longer gives up the remainder of the partitions: that is within the tolerance.
+
+### At full size
+
+Each row is one storm on 12 servers with zero violations, on other machines than the earlier figures. The builds have other changes too, so **the gains are not those of this change alone.**
+
+| Build | Run | Catch-up p50; p99; slowest, s | Before | What the logs showed |
+| --- | --- | --- | --- | --- |
+| `b7be6329` | Healthy | 10.2; 18.9; 26.9 | 12.5; 25.0; 30.9 | Two nodes at 50 and 60% were relieved before the storm. From 5 and 9 s they looked normal, and 10 transfers ran. |
+| `364848de` | One server on one core | 13.0; 32.2; 40.7 | 14.7; 55.6; 74.6 | Its speed fell after 3.4 s, and the transfers had ended after 4.6 s. |
+
+| Finding | Change, which these runs lack |
+| --- | --- |
+| A relieved node has less kernel work, so it looks faster beside saturated peers. One of the two was at 58% again after the storm. | A rise takes eight times as long in a storm. |
+| The confined node got 46%: the kernel served its packets on the other cores, and its peers got 2.4. It was not slow, so its tablets waited up to 18 s for their handshakes. | The speed is at most the ratio of the allowed cores. |
+| The last node was another one, whose CPU signals were normal. 2,345 of its pushes took over 10 s, while 9 to 14 cores were idle. | Waiting pushes are a signal, so **rejecting leaders by backlog was half wrong**. The base of 600 for each core keeps a node with 800 more pushes and the usual rate from moving. |
+| Transfers ignored shards. One server's two state threads had 258 and 129 samples. | A transfer prefers the fuller shard as its source and the emptier one as its destination. |
+
+Counting idle cores in proportion to the process's share of the busy ones would remove the first bias. It was not built: by estimates from these figures, it would also have made the signal less sensitive before the storm.
+
+### Small workloads and a rolling restart
+
+Three servers with one core each ran at scale 0.02, with TLS and no warm-up, on a busy machine. Each figure is one run with zero violations. The limit is twice the healthy p99 plus 5 s.
+
+| Workload | Catch-up p99, s |
+| --- | --- |
+| `slow-node.yaml` without its fault | 2.8, so the limit is 10.5 |
+| `isolate.yaml` | 6.4 |
+| `slow-node.yaml`, with pauses counted from 25 ms after the last tick | 10.9. A stop of 80% measured 61%, so the node was not slow, and kept a leader. |
+| `slow-node.yaml`, with pauses counted from the middle of the interval | **5.9**. It measured 82%, and was slow after 3.6 s. |
+
+Three servers with two cores, their warm-up and 3,000 writes/s were restarted 20 s apart, without waiting for each other. The live write p99 of the worst 5 s after each stop was 219, 2,169 and 232 ms in one run,
+and 127, 223, 478, 168 and 533 ms in another. In both, the first restarted node had no leader for 10 s, because its pressure was 1.5 times a low median. At the next stop it got its first TLS handshakes,
+and writes to it took up to 1.2 s in the traced run. It now gets leaders below a pressure of 0.5, **which was not measured again**. A write that reaches a node while it reads its log waits 1.3 to 1.6 s for `Retry-After`: up to 0.5% of the writes of 5 s.
