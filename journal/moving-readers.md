@@ -59,7 +59,7 @@ A measured rate shows what the pushes and the links leave, and not what a node c
 | --- | --- |
 | Rates | 1,014 moves. One node's backlog ended 3 s before that of the slow node. |
 | Offer from 0.3 s, accept up to 1 s | All six backlogs ended within 2 s, although one had 10 s of work and the others 4 to 9. But 3,236 moves for 4,800 tablets: nodes passed on what they had just accepted. |
-| Offer from 0.6 s, accept up to 0.75 s and half of the other's | Kept |
+| Offer from 0.6 s, accept up to 0.75 s and half of the other's | Kept. 855 moves, and the catch-ups of half of the nodes ended at 11.0 s and the last at 11.4. That build has the later changes to leaders too. |
 
 The machine was 1.6 times slower in the second run, so the catch-up times say nothing. **Wrong guess:** nominal work is enough. Five resyncs whose builds hung were only 0.3 s of it, and stayed (`ResyncBalanceTest`). The time without a finished build now counts too.
 

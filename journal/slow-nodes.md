@@ -143,6 +143,7 @@ Each row is one storm on 12 servers with zero violations, on other machines than
 | --- | --- | --- | --- | --- |
 | `b7be6329` | Healthy | 10.2; 18.9; 26.9 | 12.5; 25.0; 30.9 | Two nodes at 50 and 60% were relieved before the storm. From 5 and 9 s they looked normal, and 10 transfers ran. |
 | `364848de` | One server on one core | 13.0; 32.2; 40.7 | 14.7; 55.6; 74.6 | Its speed fell after 3.4 s, and the transfers had ended after 4.6 s. |
+| `6d2a51cf` | A zone cut off at 2 s | 18.4; **44.0**; 57.6 | 18.8; 39.6; 49.4 | The leaders had spread after 6.6 s. One node with normal CPU signals then had 1.5 times the mean pushes, and finished them at 42 s, against a median of 21. |
 
 | Finding | Change, which these runs lack |
 | --- | --- |
