@@ -52,8 +52,12 @@ public final class MeasuredLoad {
   private static final int SHARED_CONNECTION_COUNT =
       2 * LIVE_CONNECTION_COUNT + ADMIN_CONNECTION_COUNT;
 
-  /** Live writes wait for no handshake as long as their latency is below this. */
-  private static final double PRECONNECTED_WRITE_SECONDS = 0.5;
+  /**
+   * Live writes wait for no handshake as long as their latency is below this. It exceeds a
+   * generator's pauses at the start of a storm, because the handshakes that follow such a pause
+   * block the loop of all live writes. See journal/write-latency.md.
+   */
+  private static final double PRECONNECTED_WRITE_SECONDS = 1.25;
 
   private static final int CONCURRENT_NODE_COUNT = 64;
   private static final int VERIFY_CONCURRENCY = 256;
