@@ -19,6 +19,21 @@ A real storm showed no gain. With three servers of one core at scale 0.02, and a
 Each is one run with zero violations, on a machine with a load average of about 100, and the generator lagged by up to 1 s. The live write p50 of about 80 ms was also just
 above the new target. A run on idle machines has to decide whether 1.5 is the right factor.
 
+## The storm
+
+The method is that of [queued-writes.md](queued-writes.md#method). The benchmark's proxy added 50 to 52 ms to each round trip between three nodes, from 16 s before the storm. The runs without a delay had no proxy.
+
+| Build | Catch-up p99, s: without the delay | With it | Ratio of the medians | Idle CPU s with it | p99 of live write; revoke with it, medians in ms |
+| --- | --- | --- | --- | --- | --- |
+| `d4483e64`, the base is the fastest commit | 6.4, 6.2, 4.9 | 9.4, 9.3, 9.1 | 1.50 | 13 to 15 | 310; 696 |
+| `d10cde08`, the base is the latency without a backlog | 9.7, 6.0, 6.8 | 7.5, 5.6, 5.8 | **0.85** | 1.5 to 3.3 | 447; 1,183 |
+
+A ratio below 1 is noise: the first runs of the second row lost time to the hypervisor. The storm is limited by the CPU again, and live writes pay for that.
+
+The first build remembered a commit from before the delay for up to a minute, so the test exaggerates its weakness on a network that is always slow. Every live write missed its target, and the limit drained the backlog in its 8 s.
+`BulkLimit` now measures the base as the median of live pushes while nothing waits. That also covers slow disks and a busy node's batching, and needs no signal from the log. It replaces the first row of the next table.
+The second row also has [the later proposals](sync-cycle.md#proposing-just-before-the-frames), and up to 32 uncommitted entries instead of 8. They were not measured separately.
+
 ## Options
 
 | Question | Rejected | Chosen |

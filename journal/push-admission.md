@@ -54,7 +54,7 @@ the scaling had widened them, so this load is too small to show the limit that 1
 
 ## Left
 
-[The scheduler](scheduler.md#why-cores-are-idle) has since replaced both targets of live pushes by one of 75 ms.
+[The scheduler](scheduler.md#why-cores-are-idle) has since replaced both targets of live pushes by one of 75 ms, which [rises with the latency without a backlog](distant-replicas.md#the-storm).
 
 The limit cannot tell delay that it causes from delay that it must cover. A backlog that needs over 8 s at full speed therefore raises it to 1 MiB, and
 a node that is short of CPU then delays live writes by the time that 10,000 writes take. Probing with a smaller limit, as BBR does, or a

@@ -55,9 +55,24 @@ Linux acknowledges a request after 40 ms without a response, and has no setting 
 
 The real machines' profile is flat apart from context switches, which have 14% of the state threads and 12% of HTTP. Frames have 10% of the state threads, deciding 13%, and applying on three replicas 18%.
 
+## Proposing just before the frames
+
+A command still waited three times at its leader: up to 20 ms to share an entry, for the start of the next sync, and for that sync's end. A leader now proposes its waiting commands when a sync ends, and the entry leaves in the frames that follow.
+Its own sync runs in the next cycle, beside the followers'. A group thus has one entry in a cycle, and the log writer waits for no shard.
+
+The method is that of [queued-writes.md](queued-writes.md#method). The three variants ran at the same time, and the first run lost 5% of its cores to the hypervisor.
+
+| Variant | Catch-up p99, s | Live write p50, ms | Its p99, ms | Revoke p50, ms |
+| --- | --- | --- | --- | --- |
+| Before | 7.9, 6.3, 7.5 | 91, 72, 82 | 305, 274, 331 | 395, 299, 379 |
+| **After** | 9.7, 6.0, 6.8 | 67, 73, 72 | 409, 279, 292 | 276, 345, 311 |
+| Also polling sockets and timers after 1.5 ms of bulk tasks instead of 5; not kept | 8.5, 6.1, 6.6 | 73, 66, 72 | 278, 242, 297 | 336, 269, 326 |
+
+The gain in a storm is within the noise, probably because the bulk limit grows until the median is at its target again. At full size, the live writes' p50 in the wave before the storm was 33 to 38 ms, and their p99 95 to 127 ms.
+Earlier builds had 61 and 230 ms, on other machines and without other changes. The simulation passed 120 seeds with the cycle forced on; its ordinary seeds never use the cycle.
+
 ## Not built
 
 | Option | Reason |
 | --- | --- |
-| Proposing just before the sync, for one entry in each group and cycle | A write would gain about 5 ms, but the log writer would wait for its slowest shard. Entries are under a tenth of the state threads' time. |
 | Passing frames to other shards without waking them | About 3% of the state threads' time (estimate), for 2.5 ms on each hop |

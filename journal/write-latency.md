@@ -37,6 +37,12 @@ The servers answered that run's live writes with a p99 of 0.7 s, and the report 
 online tablets, which waited seconds for their pages. A write thus waited for another tablet's poll, or for a new handshake. Polls now have their own connections
 and their own figure in the report. Figures of live writes from before and after that change are not comparable.
 
+### Again, through handshakes
+
+A full-size storm of `b7be6329` reported a live write p99 of 3.2 s. The servers answered 38,108 pushes in more than 1 s and 51,222 in more than 0.3 s, of which up to 40,800 were those of storm tablets. The generators' loops for live writes
+lagged by up to 3 s, and one generator completed a quarter of its live writes in the first 7 s. The probable cause is a feedback: after a pause of 0.5 s, a generator has no idle connection, and the handshakes for 900 more run on the one loop of all live writes.
+It now opens connections for 1.25 s of writes in advance. **No full-size run has confirmed that.** The histograms put the servers' own p99 above 0.3 s.
+
 ## Not built
 
 | Option | Reason |
