@@ -119,7 +119,8 @@ final class HeartbeatSender {
             hintPosition,
             node.shards().getMainShard().getDataPlane().measureCapacity().roundDown(),
             node.markers().getRemovalCount());
-    Futures.continueOnLoop(
+    // A new task would wait behind the live requests, and a busy node would count as down.
+    Futures.onComplete(
         loop,
         node.controller().sendHeartbeat(report, hints),
         response -> handleResponse(report, response),

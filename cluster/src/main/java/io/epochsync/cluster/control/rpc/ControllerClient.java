@@ -197,7 +197,7 @@ public final class ControllerClient {
                 List.copyOf(unreachableNodes),
                 call.body())
             .encode();
-    Futures.continueOnLoop(
+    Futures.onComplete(
         loop,
         rpc.call(
                 node,
