@@ -39,6 +39,48 @@ the committed level. Storing every range would have added entries to clusters th
 reply to a version 1 handshake before it checks the cluster ID. The startup check therefore sends one with cluster ID 0.
 A discovery request would also get a reply, but would register an unknown node in the old cluster.
 
+## A prototype of level 6
+
+Level 5 is the first that must run beside a later release, and it cannot be changed afterwards. `RollingUpgradeTest` only varies the range that one build advertises.
+A throwaway level 6 therefore met the real level 5 in the case `rolling_upgrade`.
+
+| Change | Written |
+| --- | --- |
+| Four more bytes in an entry's header | From the commit |
+| A nullable component at the end of a team's row | Null until the commit |
+| A null component at the end of each cursor | Always |
+| A field at the end of a heartbeat | Always |
+| A new type of controller request, and a new controller record | From the commit |
+
+The case upgrades three nodes under writes, reassignments and pulls, with a running backup. It rebuilds a new node from old ones and an old node from new ones, rolls one node back,
+commits the level while a node is down, starts the old release on two directories, and restores the backup.
+
+- **Everything up to the commit passed at once**: handshakes, snapshots of the partitions and the controller in both directions, the rollback, cursors, and the old `backup run`.
+- **The old node that returned after the commit halted with "exceeds the maximum 10".** It decoded all new controller records before it checked the level. A record has no length, so a
+  longer one could also have been misread. The level's record now fails at its own decoding, and it precedes all others in a new cluster.
+- With that fix the case passed, with 560 rounds of writes to six patients, 600 reassignments and 500 rounds of pulls. No write failed, and no team was resynced.
+
+Reading found two more defects. A restore step had the manifest before its progress, so the manifest could not have grown. Backup segments named level 4.
+
+Rejected: the level in the backup's manifest, so that an old `backup run` exits at the commit. The export's media type already lets a later server refuse that program, and only if the records have changed.
+
+A limit remains. After an undeclared restore that also loses the cursor's key, level 5 takes a longer cursor for an altered one. Level 6 should therefore not lengthen cursors before its commit.
+
+Until a second level rolls, the case uses the checkout for both releases. It then checks everything except the two refusals of the old release.
+
+## Golden bytes
+
+`StoredFormatTest` pinned the declarations of `core`. It missed every request, the controller's records, Raft's messages, the write-ahead log, and codecs in nested classes: the reordered restore step passed it.
+
+| Option | Result |
+| --- | --- |
+| A handwritten value for each variant | Rejected: about 800 values, and nothing would notice a missing one. |
+| Values derived from the declarations | Chosen. Reflection finds the formats, and a value is recorded if it has a variant, constant or component that no earlier one has. |
+| The bytes of a whole store after a fixed history | Rejected: they change with each threshold, and with zstd's version. |
+
+Handwritten rows (images, journals, pages, blocks and bundles), attachments, reference data, backup files and the export's checkpoint are pinned for reading by `0.5.0.zip`.
+Only the case checks that a later release still writes them for level 5.
+
 ## Failures while applying
 
 Every failure used to lead to a rebuild. Now only a checksum failure does. All stored bytes are checksummed, so a decoding

@@ -2,6 +2,9 @@ package io.epochsync.cli.upgrade;
 
 import static io.epochsync.cli.upgrade.ApiCall.ADMINISTRATOR;
 import static io.epochsync.cli.upgrade.ApiCall.formatOperation;
+import static io.epochsync.cli.upgrade.ReleaseFixture.BUNDLED_PATIENT_COUNT;
+import static io.epochsync.cli.upgrade.ReleaseFixture.BUNDLED_TEAM;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -9,6 +12,7 @@ import io.epochsync.cli.LocalCluster;
 import io.epochsync.cli.LocalClusterOptions;
 import io.epochsync.cli.Main;
 import io.epochsync.cli.upgrade.ReleaseFixture.Exchange;
+import io.epochsync.protocol.AttachmentDescriptor;
 import java.io.IOException;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
@@ -23,10 +27,10 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
- * Writes the {@link ReleaseFixture} of release 0.4.0, whose jars must be on the class path:
+ * Writes the {@link ReleaseFixture} of release 0.5.0, whose jars must be on the class path:
  *
  * <pre>{@code
- * java -cp "RELEASE/lib/*:cli/target/test-classes" io.epochsync.cli.upgrade.FixtureGenerator 0.4.0.zip
+ * java -cp "RELEASE/lib/*:cli/target/test-classes" io.epochsync.cli.upgrade.FixtureGenerator 0.5.0.zip
  * }</pre>
  *
  * <p>A node writes checkpoints when it stops cleanly. Node 0 has none, node 1 has them from before
@@ -40,6 +44,7 @@ final class FixtureGenerator {
 
   private static final String LARGE_PATIENT = "large";
   private static final String STALE_BASE = "'baseVersion':1,";
+  private static final long BUNDLE_DELAY_MILLIS = 75_000;
   private static final long BACKUP_LAG_MILLIS = 10_000;
 
   /** Only the generator resolves it, so a test never connects to a stored peer address. */
@@ -49,6 +54,17 @@ final class FixtureGenerator {
 
   /** No test runs late enough for this UUIDv7 to expire. */
   private static final String KEY_OF_2109 = "04000000-0000-7000-8000-000000000000";
+
+  private static final String POLICY =
+      """
+      version: 1
+      mode: enforce
+      rules:
+        - recordPrefix: signed-
+          roles: {delete: []}
+          fields: {pulse: {type: integer}}
+          lockedWhen: {field: dose, equals: signed}
+      """;
 
   private final LocalCluster cluster;
   private final Set<String> patients = new TreeSet<>();
@@ -64,12 +80,17 @@ final class FixtureGenerator {
   public static void main(String[] arguments) throws Exception {
     Path directory = Files.createTempDirectory("epochsync-fixture");
     LocalClusterOptions options = ReleaseFixture.createOptions(directory, "127.0.0.1 " + PEER_HOST);
+    Map<String, String> policy =
+        LocalCluster.createPolicyConfig(
+            Files.writeString(directory.resolve("policy.yaml"), POLICY));
     int peerPort = options.basePort() + LocalClusterOptions.PEER_PORT_OFFSET;
     try (LocalCluster cluster =
         LocalCluster.startTemporary(
             options.withNodeConfigOverrides(
                 node ->
                     Map.of(
+                        "policy",
+                        policy,
                         "peer",
                         Map.of("advertisedAddress", PEER_HOST + ":" + (peerPort + node)))))) {
       new FixtureGenerator(cluster).runHistory().writeArchive(directory, Path.of(arguments[0]));
@@ -78,7 +99,8 @@ final class FixtureGenerator {
 
   private ReleaseFixture runHistory() throws Exception {
     for (String team :
-        List.of("north", "south", "east", "source", "destination", "home", "mirror")) {
+        List.of(
+            "north", "south", "east", "source", "destination", "home", "mirror", BUNDLED_TEAM)) {
       callAdmin("PUT", "teams/" + team, "");
       callAdmin("PUT", "teams/" + team + "/members/" + team + "-nurse", "");
     }
@@ -92,6 +114,7 @@ final class FixtureGenerator {
       importPatient(round + "-moved", "'north'");
     }
     importPatient(LARGE_PATIENT, "'home','mirror'");
+    storeBundles();
     saveCursor("home-nurse/tablet", "home");
     saveCursor("mirror-nurse/tablet", "mirror");
     growLargePatient("a", 2500);
@@ -117,8 +140,10 @@ final class FixtureGenerator {
     for (String kind : List.of("-single", "-shared", "-moved")) {
       writeConflicts(round + kind);
       writeHeldAndPurged(round + kind);
+      writeAgainstPolicy(round + kind);
     }
     saveCursors();
+    storeFiles(round);
     changePatients(round);
     changeUsers(round);
   }
@@ -232,6 +257,60 @@ final class FixtureGenerator {
         "",
         misfiled,
         formatOperation("create", "visit", "4 mg"));
+  }
+
+  private void writeAgainstPolicy(String patient) throws Exception {
+    push(
+        "applied",
+        NURSE,
+        patient,
+        "sign",
+        "'after':[],",
+        formatOperation("create", "signed-1", "signed"));
+    push(
+        "held",
+        NURSE,
+        patient,
+        "locked",
+        "'after':[],",
+        formatOperation("update", "signed-1", "9 mg"));
+    push(
+        "held",
+        NURSE,
+        patient,
+        "schema",
+        "'after':[],",
+        "{'op':'create','record':'signed-2','set':{'pulse':'high'}}");
+  }
+
+  /** The chunk is JSON, as every response of the fixture is. */
+  private void storeFiles(String round) throws Exception {
+    String chunk = "{\"pixels\":\"" + round + "\"}";
+    String operation =
+        "{'op':'create','record':'photo','set':{'$attachment':{'size':%d,'mediaType':'image/png','encryptionKey':'%s','chunkHashes':['%s']}}}"
+            .formatted(
+                chunk.length(),
+                "7".repeat(64),
+                AttachmentDescriptor.computeHash(chunk.getBytes(UTF_8)));
+    push("applied", NURSE, round + "-single", "photo", "'after':[],", operation);
+    String path = "/v1/patients/" + round + "-single/attachments/photo/chunks/0";
+    sendCall(new ApiCall(NURSE, "PUT", path, chunk));
+    reads.add(new ApiCall(NURSE, "GET", path, ""));
+
+    callAdmin("PUT", "reference/drugs-" + round, "{'version':7,'content':{'warfarin':'5 mg'}}");
+    reads.add(ApiCall.ofAdminRead("reference"));
+  }
+
+  /** Every replica stores the bundles of a large team after a minute without bulk load. */
+  private void storeBundles() throws Exception {
+    for (int index = 0; index < BUNDLED_PATIENT_COUNT; index++) {
+      String patient = "bundled-" + index;
+      importPatient(patient, "'" + BUNDLED_TEAM + "'");
+      sendCall(
+          ApiCall.ofPush(
+              ADMINISTRATOR, patient, "visit", "", formatOperation("create", "visit", patient)));
+    }
+    Thread.sleep(BUNDLE_DELAY_MILLIS);
   }
 
   private void changePatients(String round) throws Exception {
@@ -431,9 +510,13 @@ final class FixtureGenerator {
   }
 
   private JsonNode callAdmin(String method, String path, String body) throws Exception {
-    JsonNode response = ApiCall.ofAdmin(method, path, body).send(cluster, 0);
+    return sendCall(ApiCall.ofAdmin(method, path, body));
+  }
+
+  private JsonNode sendCall(ApiCall call) throws Exception {
+    JsonNode response = call.send(cluster, 0);
     if (response.has("code")) {
-      throw new IllegalStateException(method + " " + path + " got " + response);
+      throw new IllegalStateException(call + " got " + response);
     }
     return response;
   }

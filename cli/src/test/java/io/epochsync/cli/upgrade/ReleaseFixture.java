@@ -28,6 +28,11 @@ record ReleaseFixture(List<Exchange> reads, List<Exchange> writes, List<String> 
   static final String BACKUP_DIRECTORY = "backups";
   static final String BACKUP_KEY_FILE = "backup.key";
 
+  /** This team, whose states are stored as bundles, is in the archives from release 0.5.0 on. */
+  static final String BUNDLED_TEAM = "bundled";
+
+  static final int BUNDLED_PATIENT_COUNT = 260;
+
   private static final int PARTITION_COUNT = 4;
   private static final String FILE_NAME = "expected.json";
   private static final String ARCHIVED_PATHS =
@@ -38,6 +43,7 @@ record ReleaseFixture(List<Exchange> reads, List<Exchange> writes, List<String> 
           BACKUP_DIRECTORY + "/.*",
           BACKUP_KEY_FILE,
           "cluster-created",
+          "files/.*",
           "node-./(node.yaml|data/(log|store)/(?!LOG).*)");
 
   record Exchange(ApiCall call, JsonNode response) {}

@@ -14,6 +14,9 @@ import io.epochsync.cli.LocalClusterOptions;
 import io.epochsync.cli.admin.AdminRunner;
 import io.epochsync.cli.recovery.Shell;
 import io.epochsync.cli.upgrade.ReleaseFixture.Exchange;
+import io.epochsync.client.ClientConfig;
+import io.epochsync.client.SyncClient;
+import io.epochsync.client.sqlite.SqliteStorage;
 import io.epochsync.consensus.LevelRange;
 import io.epochsync.consensus.netty.NettyEventLoop;
 import io.epochsync.consensus.netty.NettyNetwork;
@@ -23,6 +26,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -44,7 +48,7 @@ final class ReleasedDataIT {
   @TempDir private Path directory;
 
   @ParameterizedTest
-  @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0"})
+  @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"})
   void everythingThatAReleaseAcknowledgedIsOnEveryReplica(String release) throws Exception {
     ReleaseFixture fixture = ReleaseFixture.extractArchive(release, directory);
     LocalClusterOptions options = ReleaseFixture.createOptions(directory, "");
@@ -57,6 +61,9 @@ final class ReleasedDataIT {
     List<Exchange> charts;
     try (LocalCluster cluster = LocalCluster.start(options)) {
       assertResponsesOnEveryNode(cluster, reads);
+      if (release.compareTo("0.5.0") >= 0) {
+        assertResyncOfBundledTeam(cluster);
+      }
       assertRetriesAreDuplicates(cluster, fixture.writes());
       assertPurgesAreErased(cluster, purges);
       assertResponsesOnEveryNode(cluster, reads);
@@ -82,7 +89,7 @@ final class ReleasedDataIT {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"0.3.0", "0.4.0"})
+  @ValueSource(strings = {"0.3.0", "0.4.0", "0.5.0"})
   void backupOfAReleaseIsRestored(String release) throws Exception {
     ReleaseFixture fixture = ReleaseFixture.extractArchive(release, directory);
     String archive = " " + BACKUP_DIRECTORY + " --key-file " + BACKUP_KEY_FILE;
@@ -113,7 +120,7 @@ final class ReleasedDataIT {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"0.3.0", "0.4.0"})
+  @ValueSource(strings = {"0.3.0", "0.4.0", "0.5.0"})
   void exportOfAReleaseContinuesAtItsCheckpoint(String release) throws Exception {
     ReleaseFixture.extractArchive(release, directory);
     try (Shell shell = new Shell(directory, Map.of());
@@ -185,6 +192,28 @@ final class ReleasedDataIT {
             .as("node %d, %s:%n%s%nexpected:%n%s", node, read.call(), actual, read.response())
             .isTrue();
       }
+    }
+  }
+
+  /** Only a client library reads bundles. */
+  private void assertResyncOfBundledTeam(LocalCluster cluster) {
+    String token = cluster.createDeviceToken(ReleaseFixture.BUNDLED_TEAM + "-nurse", "tablet");
+    try (SyncClient client =
+        SyncClient.open(
+            ClientConfig.of(cluster.getClientUrls(), () -> token),
+            SqliteStorage.open(directory.resolve("tablet.db")))) {
+      client.sync(Duration.ofMinutes(2)).join();
+      assertThat(client.listPatients(ReleaseFixture.BUNDLED_TEAM))
+          .hasSize(ReleaseFixture.BUNDLED_PATIENT_COUNT)
+          .allSatisfy(
+              patient ->
+                  assertThat(client.getPatient(patient).orElseThrow().records())
+                      .isEqualTo(
+                          Map.of(
+                              "chart",
+                              Map.of("pulse", "64"),
+                              "visit",
+                              Map.of("dose", '"' + patient + '"'))));
     }
   }
 
