@@ -152,6 +152,10 @@ Each row is one storm on 12 servers with zero violations, on other machines than
 | The last node was another one, whose CPU signals were normal. 2,345 of its pushes took over 10 s, while 9 to 14 cores were idle. | Waiting pushes are a signal, so **rejecting leaders by backlog was half wrong**. The base of 600 for each core keeps a node with 800 more pushes and the usual rate from moving. |
 | Transfers ignored shards. One server's two state threads had 258 and 129 samples. | A transfer prefers the fuller shard as its source and the emptier one as its destination. |
 
+With these changes, `1cf7a429` had **12.5; 30.9; 34.9 s** with the confined server, which was slow after 2.4 s and led nothing after 4.1 s. The tail was three other nodes, which share a copyset. Their speeds fell one after another
+from 13 s, and they passed leaders and returned pushes to each other: three partitions moved twice. A node whose pushes are behind now takes no leaders, which has only a simulated test.
+The eight partitions of that copyset cannot leave it, so **the scatter width can limit a storm after all**, if a whole copyset is behind. Four stripes would halve them; that was not tried.
+
 Counting idle cores in proportion to the process's share of the busy ones would remove the first bias. It was not built: by estimates from these figures, it would also have made the signal less sensitive before the storm.
 
 ### Small workloads and a rolling restart

@@ -90,6 +90,24 @@ final class LeaderShareTest {
   }
 
   @Test
+  void nodesThatFallBehindTogetherPassNoLeadersToEachOther() {
+    List<Integer> copyset = cluster.getNode(0).getView().getVoterNodes(0);
+    List<Integer> leaders = listLeaders();
+    for (int index = 0; index < copyset.size(); index++) {
+      cluster.getNode(copyset.get(index)).setWaitingPushCount(2_400 - 700 * index);
+    }
+
+    for (int round = 0; round < 24; round++) {
+      cluster.runFor(500);
+      List<Integer> newLeaders = listLeaders();
+      assertThat(IntStream.range(0, PARTITION_COUNT).boxed())
+          .filteredOn(partition -> copyset.contains(newLeaders.get(partition)))
+          .allMatch(partition -> newLeaders.get(partition).equals(leaders.get(partition)));
+    }
+    assertThat(listLeaders()).isNotEqualTo(leaders);
+  }
+
+  @Test
   void slowerCoresCountLikeFewerCores() {
     TestNode node = cluster.getNode(3);
     node.setCpuUsage(

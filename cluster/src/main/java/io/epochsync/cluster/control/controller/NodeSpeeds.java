@@ -40,6 +40,11 @@ final class NodeSpeeds implements LeaderCapacity {
   /** That pressure rises at once, and falls over about this many reports. */
   private static final int DECAY_REPORTS = 3;
 
+  /**
+   * A node whose waiting pushes suggest less speed gets no leaders, even before its speed falls.
+   */
+  private static final double MIN_INTAKE_PROGRESS = 0.9;
+
   private record Fall(TrackedNode node, SpeedEstimate estimate, Sample sample) {}
 
   private final Map<Integer, TrackedNode> nodes = new HashMap<>();
@@ -81,6 +86,12 @@ final class NodeSpeeds implements LeaderCapacity {
     return isClusterIdle()
         ? Integer.MAX_VALUE
         : Math.max(1, node.report.countPartitionLeaders() / 2);
+  }
+
+  @Override
+  public boolean isBehind(int nodeId) {
+    TrackedNode node = nodes.get(nodeId);
+    return node != null && node.isBehind;
   }
 
   boolean isClusterIdle() {
@@ -138,6 +149,7 @@ final class NodeSpeeds implements LeaderCapacity {
     NodeReport report;
     double pressurePermille;
     boolean hasReportedReduction;
+    boolean isBehind;
     private NodeSpeed loggedSpeed;
 
     TrackedNode(NodeReport report) {
@@ -165,6 +177,9 @@ final class NodeSpeeds implements LeaderCapacity {
         NodeReport latest, NodeComparison comparison, boolean hasClusterBacklog) {
       if (latest != report) {
         report = latest;
+        isBehind =
+            comparison.compareNode(latest, NodeSpeed.Signal.WAITING_PUSHES, 1).speed()
+                < MIN_INTAKE_PROGRESS;
         int permille = latest.pressure().cpu().pressurePermille();
         pressurePermille =
             Math.max(permille, pressurePermille + (permille - pressurePermille) / DECAY_REPORTS);

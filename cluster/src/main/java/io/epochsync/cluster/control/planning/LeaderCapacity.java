@@ -8,6 +8,9 @@ public interface LeaderCapacity {
   /** Returns how many leaders {@code node} can receive in one round of transfers. */
   int getIntakeLimit(int node);
 
+  /** Returns whether more pushes wait on {@code node} than on most, so that it can take no more. */
+  boolean isBehind(int node);
+
   default boolean hasSpareCapacity(int node) {
     return getSpeed(node) == 1 && getIntakeLimit(node) > 0;
   }

@@ -69,7 +69,7 @@ public final class LeaderPlanner {
       if (leaderCounts.computeIfPresent(leader, (_, count) -> count + 1) != null
           && (!placement.isMoving() || isSlow(leader))) {
         observation.getSuccessorNodes(group).stream()
-            .filter(node -> !isSlow(node))
+            .filter(node -> !isSlow(node) && (isSlow(leader) || !capacity.isBehind(node)))
             .forEach(
                 node ->
                     optionsBySource
