@@ -55,4 +55,7 @@ The node then used 3 to 5 of 24 cores, so its CPU is not the limit.
 ## Uploads beside a storm
 
 Four variants of `bin/bench-features` ran at once at scale 0.03125, on 8 cores each, with one core and 4 GiB for each server. All twelve runs exceeded a timeout of 320 s that was too short for the
-nodes' warm-up and the load, so there is no figure. In the two that reached the storm, 50 uploads stored 924 and 918 chunks in 42 s without a refusal.
+nodes' warm-up and the load, so they gave no figure. In the two that reached the storm, 50 uploads stored 924 and 918 chunks in 42 s without a refusal.
+
+At scale 0.02, with 32 uploads for the same ratio as 200 at 0.125, three seeds had a p99 of 1.45, 1.64 and 1.08 s, against 1.67, 0.91 and 1.40 s without uploads. The medians differ by 4%,
+but the runs vary by far more than the limit of 10%, so this does not prove it. The p50 rose by 4, 30 and 5%.

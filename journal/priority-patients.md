@@ -43,6 +43,18 @@ The times vary twofold within each column, so they neither show nor exclude the 
 5,900 states adds 3 to 6% of the CPU, and each tablet makes one more request for each team. 97% of the current patients needed a state.
 If the target is missed, the next step is to send the stored image and the patient's later changes, instead of applying and compressing them.
 
+**On an idle machine the target is missed.** At scale 0.02 with one core for each server, after their warm-up, three seeds gave:
+
+| | Without | With 8 |
+| --- | --- | --- |
+| p99, s | 1.67, 0.91, 1.40 | 2.73, 2.26, 2.57 |
+| p50, s | 0.59, 0.53, 0.53 | 1.24, 1.55, 1.67 |
+| Server CPU, s | 6.1, 5.0, 5.4 | 9.4, 7.8, 8.3 |
+| p99 until the priority patients are current, s | | 1.83, 1.11, 1.91 |
+
+That is about 3 CPU seconds for 800 tablets, or 0.5 ms for each requested patient. The shares above hid it, probably because those runs were dominated by the compiler. No profile was taken, so it is open
+how much is the building of states, and how much the compilation of a path that the nodes' warm-up does not run.
+
 ## The Java client with many teams
 
 A sync without changes took 21 to 30 s with 2,000 teams, because each response made the engine filter and sort all pullers, and each lookup of a patient visited all teams.

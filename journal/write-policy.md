@@ -50,6 +50,8 @@ sixth of the backlog, the first of them has two servers' samples, and the second
 | Loading and updating patients' images, for any cause | 2.5% | 22% | 4.6% |
 | All worker threads until the catch-up p99, from `/metrics` | 8% | 31% | 16% |
 
+On an idle machine, three seeds at that scale took 6.0, 5.2 and 5.5 CPU seconds with `fifty-rules.yaml`, and 6.1, 5.0 and 5.4 without a policy.
+
 **Roles and schemas meet the target.** They take less than half the time of parsing. **Locks are not free.** A lock needs a field's value, which
 the index lacks, so at first every write to a visit loaded its patient. That storm took 60 CPU-seconds, against 18 without locks.
 
