@@ -7,9 +7,10 @@ After an outage, 280,000 tablets reconnect, which is more than the nodes' descri
 - If every connection has a waiting push or catch-up, the new one is the only idle one, so an administrator cannot connect.
 - In a burst, the idle ones are tablets in their handshake or between two steps. They repeat the handshake and evict others in turn.
 
-## Decision
+## First attempt
 
-From 75% of busy connections, a node refuses bulk pushes, and from 90% long pulls, after their removals. That removes the first fault. **The second is open:** no variant below removed it.
+From 75% of busy connections, a node refused bulk pushes, and from 90% long pulls, after their removals. That removed the first fault, and no variant below removed the second.
+[A queue](#a-queue-without-connections) has replaced the 75%.
 
 ## Measurements
 
@@ -19,7 +20,7 @@ of each node's connections. **Each row is one run on a machine with a load avera
 | Variant | Requests without a response | Catch-up p50; p99, s | p99 of live write; revoke, s |
 | --- | --- | --- | --- |
 | Evict at once | 82,106 | 39; 51 | 24; 0.3 |
-| **Also the scheduler and the refusals. Kept.** | 185,925 | 66; 82 | 76; 75 |
+| **Also the scheduler and the refusals** | 185,925 | 66; 82 | 76; 75 |
 | Evict only after 1 s of idleness, and stop accepting at the limit | | No tablet was current after 48 s. Stopped. | |
 | The same with 5 s | 1,629 | 27; 108 | 24; 1.2 |
 | The same with 5 s, and 0.5 s after a pull; the highest load average | | 86% were current after 228 s. Stopped. | |
@@ -30,7 +31,65 @@ of each node's connections. **Each row is one run on a machine with a load avera
 - **A second is longer than any step of a client.** A saturated generator, like a slow link, takes longer.
 - **One limit of 5 s would do.** Finished tablets then kept the 200 connections that the pools left, and a node accepted only about 40 a second. The kernel's queue then outlasted the handshake timeout, and even `/metrics` was unreachable.
 
+## A queue without connections
+
+The fleet still collapsed with those refusals, for three reasons. Evictions hit tablets in their handshakes. A refused tablet went to the next replica, for another handshake and a forwarded push.
+And random retries have no order, so the p99 approaches the time of the whole storm, whereas first come, first served gives that time less the minute of arrivals.
+
+| Choice | Reason |
+| --- | --- |
+| A device gets a sequence number and a time to return | A held request needs a connection and its body, and a push has only 19 s. |
+| The refusal follows the handshake | A reset before it has no `Retry-After`, makes the libraries avoid the node for a minute, and cannot tell a revoke from a tablet. It would also deliver no removals. A kept connection makes each further refusal cheap. |
+| The count ahead is the number less the devices that have left | It needs no ordered set, and errs only by the devices that have overtaken. |
+| The limit is its maximum for a burst's first 5 s | No rate is known yet, and the reference storm's 3,333 tablets a node should not queue. |
+| The code `queued`, with at most a second of jitter | The jitter of `overloaded` is half of the delay, which would undo the order. The 0.4.0 library also halves its pages after `overloaded`. |
+| `queuedSeconds` on later requests | After a leader moves, or for a second team, a tablet would wait from the end again. A query needs no new CORS header. Its gain was not measured. |
+| A young cursor passes the queue | The fleet's writes made catch-ups of polls, whose p99 was 10.9 s in the first version. |
+| Eviction by last use, and otherwise the kernel's queue | Finished tablets free their connections within 0.25 s, which the earlier single limit of 5 s lacked. |
+
+### A fixed limit collapsed on separate machines
+
+The first version admitted 5,000 tablets a node until their pulls had ended. On three servers with 4 cores at scale 0.25, with five generator machines, 22% were current after 139 s.
+
+1. Pushes outrank pulls, so all admitted tablets soon waited for the egress window. At about 130 tablets a second, that takes 38 s.
+2. A page in that queue had no keepalive. After 11 s its tablet started a watch, and after 30 s it went to another node. One server answered 50,632 watches, and evicted 157,602 connections.
+3. Handshakes outrank pages, and took 55% of the HTTP threads, so the wait grew.
+
+**The wrong guess** was that waiting inside the node is harmless as long as it is in order. Loopback has no full link, so the local run had passed. These changes followed, and were not measured apart:
+
+- The limit is what the node serves in 6 s. A tablet stops counting when its download starts, so that slow links do not lower that rate, and after 15 s, so that a partition without a leader blocks no other.
+- A page that has waited for 10 s is withdrawn, and follows a keepalive at its old position.
+- `Retry-After` may be 60 instead of 20 s, because a waiting tablet that was evicted needs a handshake for each attempt.
+- The generator's watches reuse idle connections, as the libraries' do.
+
+### Runs
+
+`CatchUpQueueTest` has a model in which 24,000 devices arrive within a minute, as on one of twelve servers.
+
+| The node finishes, per second; `maxCatchUps` | All are current after, s | Slowest, s | With all requests held, s | Refusals for each device |
+| --- | --- | --- | --- | --- |
+| 333; 500 | 72.2 | 12.9 | 12 | 1.1 |
+| 200; 500 | 120.0 | 60.3 | 60 | 2.3 |
+| 200; 5,000 | 120.0 | 60.3 | 60 | 2.1 |
+| 125; 5,000 | 192.0 | 132.1 | 132 | 3.3 |
+
+So a p99 of 60 s needs 200 tablets a second on the slowest server, and no admission rule can do with fewer.
+
+Below, 5,600 tablets with 36 hours of backlog arrived within 6 s at three servers with one core each, TLS and no warm-up. Each row is one run with zero violations on a busy machine,
+whose speed varied twofold, and the builds differ in other changes too.
+
+| Build; connections a node | Catch-up p50; p99, s | p99 of live write; poll; revoke, s | Requests without a response; `queued` |
+| --- | --- | --- | --- |
+| Before; 700 | 19.8; 31.2 | 14.2; 7.8; 14.4 | 63,138; none |
+| Fixed limit; 700 | 19.0; 34.7 | 0.18; 10.9; 0.54 | 3; 10,054 |
+| Also `queuedSeconds` and young cursors; 700 | 13.9; 21.9 | 0.16; 11.1; 0.55 | 33; 9,412 |
+| **The limit by rate**; 16,000 | 7.7; 12.7 | 0.19; 8.7; 0.46 | 5; 3,642 |
+| Fixed limit; 16,000, and 600 Mbit/s for all responses | 38.5; 75.9 | 57.6; 58.5; 30.5 | 59,922; 3,215 |
+| The limit by rate; the same | 38.9; 75.9 | 57.7; 59.1; 60.7 | 56,386; 3,703 |
+
 ## Left
 
-The generator's single process was saturated by the handshakes, so its tablets answered seconds late, which real ones would not. The second row may be worse than the first because HTTP threads now accept faster, or because of the machine.
-Both questions need an idle machine, more generators, and a limit far above the pools' connections.
+- **A full link with round trips of microseconds still collapses** (last two rows, an HTB class on loopback). The egress window counts bytes for only 30 round trips, so it probably limits nothing there, and the link drops packets.
+  A minimum for that time would delay readers behind [stalled ones](http-server.md#bugs). The smoothed round-trip time may tell the two cases apart.
+- The polls' p99 did not fall. The runs started from saved cursors, so an online tablet's first poll had no young cursor. That cause is not confirmed.
+- The generator pulls after its push, whereas the libraries pull at once, and so get their removals before they wait.

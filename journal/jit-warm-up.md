@@ -76,8 +76,28 @@ The first run had one violation, a catch-up beyond the timeout of 100 s that was
   had shown a storm's CPU time falling from 16.6 to 12.7 s, with overlapping ranges. It also needs a training run for each build and JDK, so it is not used.
 - A comparison of these options with two cores a node on an idle machine exceeded its time limit, and gave no figures. This storm remains many times slower than a warm one.
 
+### An AOT cache with profiles, and other attempts
+
+Three servers with one core each were killed 10 s before a storm at scale 0.04, and started 4 s later. Each figure is one run with zero violations on a busy machine. The cache had 99 MB, and was trained by the warm-up in about 80 s.
+
+| Variant | Catch-up p99, s | The last node was ready after, s | Compilers' share of the CPU |
+| --- | --- | --- | --- |
+| **Unchanged. Kept.** | 23.1, 26.1, 34.4 | 30, 34, 43 | 37 to 40% |
+| Replicas load their state without niceness | 36.9, 37.0, 40.0 | 39, 15, 14 | 33 to 35% |
+| That, and C2 at niceness 19 | 41.2 | 18 | 11% |
+| That, and the AOT cache | 46.6 | 41 | 32% |
+
+- **The cache does not replace the warm-up.** JDK 25 stores classes and profiles, but no compiled code, so the compilers have the same work. The node listened after 4.5 to 5 s with and without it.
+- **Loading without niceness** halved the time to readiness in an idle cluster, from 20 to 10 s. In the storm, however, running nodes were then judged down for 2 to 3 s at a time, twice as many leaders started, and the workers loaded their indexes again.
+  A heartbeat passes the `LIVE` queue about five times, behind the live writes of the outage, which is the probable cause. The change was reverted; try it again once heartbeats have the class `CONSENSUS`.
+- With C1 alone, a storm 15 s after readiness took 3.5 instead of 5.0 s, and 10.8 instead of 16.0 CPU s. HotSpot cannot turn C2 on later.
+
+So `restart-all.yaml` still misses twice the healthy p99 plus 5 s on one core. The profile of the first 38 s has the compilers at 36%, HTTP threads at 17%, the state thread at 15%, workers at 14%, mostly for indexes, and the JVM's start at 7%.
+
 ## Failures
 
+- **23 of 30 servers with 4 GiB ran out of memory.** With `AlwaysPreTouch`, the heap and the cache took 2.9 GB before the warm-up, whose check counted only the used part of the cache. Each of up to ten interrupted attempts also
+  touched three private caches, which only a marking cycle frees. The check now counts the whole cache and needs 1.5 GiB, so such a machine omits the warm-up. There are three attempts, and private caches are not touched.
 - The first workload had 1,500 tablets, and its live load ran until the last was current. With three nodes warming up on four cores, the open-loop load piled up, and the generator
   exited after 85 s, probably out of heap. A round now has a fixed number of requests.
 - The first version found free ports, closed them, and let the nodes bind them. On a busy machine, an outgoing connection took one within the first twenty rounds. A bound socket now keeps each port.

@@ -74,3 +74,6 @@ The aim was a third less CPU time, and it was missed. On separate machines, the 
 | Resumption | It saves only the signature. The key exchange is 70% of a handshake, and remains. | No |
 | Copy and encrypt one record at a time, past Netty's TLS handler | Medians of 580 instead of 680 µs per MB in four rounds on a busy machine, which is about 3% | Not built |
 | Encrypt from the cache without a copy | 490 µs per MB, or 5%. The native call would read memory that only a pin protects. | Not built |
+
+A later profile of one such server, with 1,268 samples of the first 20 s of a storm, was as flat: sending pages 22%, TLS handshakes 18% (the hybrid key exchange 12%), small responses 15%, and parsing and admitting requests 15%.
+Across those, `send` had 12%, the copy of a page 6%, encryption 3% and `TCP_INFO` 2%. Removing any one of the last three would save about 1% of a server's CPU time, so none was attempted.
