@@ -57,10 +57,14 @@ The first version admitted 5,000 tablets a node until their pulls had ended. On 
 
 **The wrong guess** was that waiting inside the node is harmless as long as it is in order. Loopback has no full link, so the local run had passed. These changes followed, and were not measured apart:
 
-- The limit is what the node serves in 6 s. A tablet stops counting when its download starts, so that slow links do not lower that rate, and after 15 s, so that a partition without a leader blocks no other.
+- The limit is what the node serves in 6 s. A tablet stops counting when it has needed a second for one page, so that slow links do not lower that rate, and after 15 s, so that a partition without a leader blocks no other.
 - A page that has waited for 10 s is withdrawn, and follows a keepalive at its old position.
 - `Retry-After` may be 60 instead of 20 s, because a waiting tablet that was evicted needs a handshake for each attempt.
 - The generator's watches reuse idle connections, as the libraries' do.
+
+In the second run on separate machines, a tablet stopped counting at its first large page. All 70,000 became current with zero violations, but the p50 was 84 s and the p99 200 s. Live writes had a p99 of 0.44 s, revokes of 14 s and polls of 87 s.
+Up to 31,744 pulls were open although the limit was about 620 a node, so connections ran out. The state thread serves pulls in turn, which makes the wait for a first page a small part of the whole. A tablet now counts until its pull ends.
+That run sent 83 GB, at 0.5 GB/s at best, so these servers need at least 165 s, and a p99 of 60 s needs about 40% more throughput whatever the admission.
 
 ### Runs
 
@@ -83,9 +87,11 @@ whose speed varied twofold, and the builds differ in other changes too.
 | Before; 700 | 19.8; 31.2 | 14.2; 7.8; 14.4 | 63,138; none |
 | Fixed limit; 700 | 19.0; 34.7 | 0.18; 10.9; 0.54 | 3; 10,054 |
 | Also `queuedSeconds` and young cursors; 700 | 13.9; 21.9 | 0.16; 11.1; 0.55 | 33; 9,412 |
-| **The limit by rate**; 16,000 | 7.7; 12.7 | 0.19; 8.7; 0.46 | 5; 3,642 |
+| The limit by rate, until the first page; 16,000 | 7.7; 12.7 | 0.19; 8.7; 0.46 | 5; 3,642 |
 | Fixed limit; 16,000, and 600 Mbit/s for all responses | 38.5; 75.9 | 57.6; 58.5; 30.5 | 59,922; 3,215 |
 | The limit by rate; the same | 38.9; 75.9 | 57.7; 59.1; 60.7 | 56,386; 3,703 |
+
+`overload.yaml` at scale 0.04, with 24 hours of backlog and the same servers and build as the fourth row, had a catch-up p99 of 10.9 s, and 0.22 s for live writes, 3.7 s for polls and 0.26 s for revokes.
 
 ## Left
 

@@ -17,9 +17,9 @@ import org.jspecify.annotations.Nullable;
  * and is told when to return. An admitted device's further requests do not wait again, so started
  * catch-ups finish first.
  *
- * <p>A device is active while it waits inside the node: during its bulk pushes, and in a pull until
- * its download starts. Its own link therefore does not affect the rate that sets the limit. See
- * journal/connection-limit.md. Thread-safe.
+ * <p>A device is active during its bulk pushes and long pulls, until its own link proves slow. Such
+ * links therefore do not lower the rate that sets the limit. See journal/connection-limit.md.
+ * Thread-safe.
  */
 final class CatchUpQueue {
   /** A device returns when this part of the limit is ahead of it, so it may be somewhat early. */
@@ -272,7 +272,6 @@ final class CatchUpQueue {
       isReleased = true;
     }
 
-    /** Call it when a large page starts to leave the node. */
     synchronized void releaseIfAcquired() {
       if (device != null) {
         release();

@@ -31,6 +31,9 @@ final class GatedChannel implements ResponseChannel {
   /** Larger pages wait behind live writes and removals. */
   private static final int MAX_URGENT_PAGE_BYTES = 16 << 10;
 
+  /** A reader that takes longer to accept a page waits for its own link, and not for the node. */
+  private static final long SLOW_PAGE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private static final int MAX_FRAMING_BYTES = 1 << 10;
 
   /** A document can have a user's bytes, which no browser may run. */
@@ -50,6 +53,7 @@ final class GatedChannel implements ResponseChannel {
   private @Nullable Transmission current;
 
   private boolean isCurrentStarted;
+  private long writeStartNanos;
   private boolean isHeadWritten;
   private boolean isEnded;
   private @Nullable ApiException pendingError;
@@ -179,12 +183,7 @@ final class GatedChannel implements ResponseChannel {
       writeChunk(transmission, buffers, null);
     } else {
       connection.executeInEgressWindow(
-          () -> {
-            writeChunk(transmission, buffers, null);
-            if (isCurrentStarted) {
-              finishCatchUp();
-            }
-          },
+          () -> writeChunk(transmission, buffers, null),
           selectQueueNanos(page.pageClass(), startNanos, System.nanoTime()));
     }
   }
@@ -257,6 +256,7 @@ final class GatedChannel implements ResponseChannel {
       withdrawCurrent();
       return;
     }
+    writeStartNanos = isCurrentStarted ? writeStartNanos : System.nanoTime();
     isCurrentStarted = true;
     boolean isComplete = json == null || json.isComplete();
     isEnded =
@@ -280,11 +280,7 @@ final class GatedChannel implements ResponseChannel {
             ? this::completeCurrent
             : () ->
                 connection.executeInEgressWindow(
-                    () -> {
-                      finishCatchUp();
-                      sendJson(transmission, requireNonNull(json));
-                    },
-                    EgressWindow.STARTED);
+                    () -> sendJson(transmission, requireNonNull(json)), EgressWindow.STARTED);
     GuardedWrite guard =
         (socket, bytes) -> connection.getTracker().writeBytes(transmission, socket, bytes);
     connection
@@ -318,6 +314,9 @@ final class GatedChannel implements ResponseChannel {
     Transmission transmission = takeCurrent();
     if (transmission.getResponse() instanceof GatedResponse.Frames page) {
       server.metrics().countPage(page.frames());
+    }
+    if (System.nanoTime() - writeStartNanos > SLOW_PAGE_NANOS) {
+      finishCatchUp();
     }
     connection.getTracker().trackTransmission(transmission);
     transmission.onWritten();

@@ -177,7 +177,7 @@ public final class HttpServer implements AutoCloseable {
     return (InetSocketAddress) binding.channel().localAddress();
   }
 
-  /** Returns the number of devices whose bulk push or download waits inside the node. */
+  /** Returns the number of devices that are active in the {@link CatchUpQueue}. */
   public int getCatchUpCount() {
     return context.catchUps().getActiveCount();
   }
