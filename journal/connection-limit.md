@@ -88,6 +88,7 @@ whose speed varied twofold, and the builds differ in other changes too.
 | Fixed limit; 700 | 19.0; 34.7 | 0.18; 10.9; 0.54 | 3; 10,054 |
 | Also `queuedSeconds` and young cursors; 700 | 13.9; 21.9 | 0.16; 11.1; 0.55 | 33; 9,412 |
 | The limit by rate, until the first page; 16,000 | 7.7; 12.7 | 0.19; 8.7; 0.46 | 5; 3,642 |
+| **The limit by rate, until the pull ends**; 16,000, directly after loading | 8.9; 12.3 | 0.23; 8.0; 0.67 | none; 426 |
 | Fixed limit; 16,000, and 600 Mbit/s for all responses | 38.5; 75.9 | 57.6; 58.5; 30.5 | 59,922; 3,215 |
 | The limit by rate; the same | 38.9; 75.9 | 57.7; 59.1; 60.7 | 56,386; 3,703 |
 
@@ -97,5 +98,6 @@ whose speed varied twofold, and the builds differ in other changes too.
 
 - **A full link with round trips of microseconds still collapses** (last two rows, an HTB class on loopback). The egress window counts bytes for only 30 round trips, so it probably limits nothing there, and the link drops packets.
   A minimum for that time would delay readers behind [stalled ones](http-server.md#bugs). The smoothed round-trip time may tell the two cases apart.
-- The polls' p99 did not fall. The runs started from saved cursors, so an online tablet's first poll had no young cursor. That cause is not confirmed.
+- The polls' p99 did not fall, also with young cursors. A poll that has become a catch-up passes the queue, but probably still waits behind the admitted pulls.
+- A tablet does not count between its push and the page after its removals. The kept build had up to 4,623 open pulls under a limit of 3,750.
 - The generator pulls after its push, whereas the libraries pull at once, and so get their removals before they wait.
