@@ -34,7 +34,23 @@ On the slow server, passes took 2.0 s and filtering 2.6 s in the 5 s after the w
 
 ## Results
 
-RESULTS
+At full size, `b7be6329` ran five minutes after a restart, and `10d9217c` directly after loading, on other machines. Each is one run with zero violations, and many other changes lie between them.
+The three servers with a profiler ran no pass and no checkpoint from 3 to 27 s.
+
+| CPU s until the p99 | Store threads | Workers | Collector | All | p99, s |
+| --- | --- | --- | --- | --- | --- |
+| `10d9217c` | 62.8 | 162 | 34.4 | 627 | 25.0 |
+| `b7be6329` | 3.0 | 103 | 18.0 | 476 | 18.9 |
+
+**During a sweep.** `shift-change.yaml` ran at scale 0.02 with three times its storm tablets, TLS, one core for each server and no warm-up. The sweep of 24 purges was requested 6 s before the storm.
+Each column is one pair of runs of `e06173eb` with zero violations. A sweep at full size, whose running compaction takes up to 16 s (derived), was not measured.
+
+| Catch-up p99, s | Idle machine, at the same time | The same again | Busy machine, one after the other |
+| --- | --- | --- | --- |
+| Without a sweep | 8.3 | 8.2 | 4.5 |
+| With it | 8.7 | 8.2 | 5.4 |
+
+Release 0.4.0 took 8.5 and 7.9 s for the storms of the first two columns, with 50 and 41 instead of 31 CPU s. So **without the warm-up, that small storm is no faster.**
 
 **Wrong first version:** after its 60 s, a longer storm found the segments above the old limit, which started four flushes at once. In a run of `fleet-reconnect.yaml`, checkpoints took
 0.3 CPU s in each 5 s until then, and 9.7 s in the next 15. Flushes now run one at a time up to the higher limit. That version was not timed.

@@ -96,3 +96,21 @@ bundles for a third of the teams. Bundles for all teams would add a quarter to t
 | Followers do not copy the leader's rows. | It would cost 15 instead of 345 µs for each patient (estimate), but a row from before a purge could arrive after the follower's sweep. |
 
 Tests count the builds after a move. The effect on a storm with a lost zone was not measured alone.
+
+## New members
+
+`full-resync.yaml` built half of all states in its storm, although every team had a pass from the last 30 s. **Wrong guess:** the cache was evicting bundles, or readers moved to followers. A log of each build showed neither.
+A copy knew only the offset of its last change. A queued write after the member's grant therefore hid that the patient had not changed between the pass and the grant, and its stored state was rebuilt.
+A copy now also remembers the gap in its changes around the last grant, in 16 bytes of memory. After a restart it is unknown, which costs only those builds.
+
+All runs have scale 0.02, TLS, 16 partitions, one core for each server and zero violations. Only one has the warm-up.
+
+| `full-resync.yaml` | Catch-up p99, s | Server CPU, s | Of that, workers | GB | Largest peak disk of a node, MiB |
+| --- | --- | --- | --- | --- | --- |
+| Busy machine: 0.4.0 | 35.7 | 102 | | 11.5 | 1,736 |
+| Before; the same with the warm-up | 18.5; 18.9 | 51; 51 | 16.7; 24.5 | 5.9 | 2,071 |
+| With the gap, at a lower load of the machine | 11.8 | 32 | 7.5 | 5.9 | |
+| Idle machine, alternately: 0.4.0 | 25.1, 26.5 | 71, 71 | | 11.5 | 1,690, 1,742 |
+| `e06173eb` | **13.3, 17.0** | 38, 47 | | 5.9 | 1,914, 1,877 |
+
+**That is 0.53 and 0.64 of the time of 0.4.0, so half is missed** without the warm-up. The bytes are 0.51. In the run with 11.8 s, the compiler had 9 of the 32 CPU s. The two last runs differ by a quarter for an unknown reason.
