@@ -110,6 +110,7 @@ All runs have scale 0.02, TLS, 16 partitions, one core for each server and zero 
 | Busy machine: 0.4.0 | 35.7 | 102 | | 11.5 | 1,736 |
 | Before; the same with the warm-up | 18.5; 18.9 | 51; 51 | 16.7; 24.5 | 5.9 | 2,071 |
 | With the gap, at a lower load of the machine | 11.8 | 32 | 7.5 | 5.9 | |
+| 0.4.0 again, also at a lower load | 20.5 | 57 | | | |
 | Idle machine, alternately: 0.4.0 | 25.1, 26.5 | 71, 71 | | 11.5 | 1,690, 1,742 |
 | `e06173eb` | **13.3, 17.0** | 38, 47 | | 5.9 | 1,914, 1,877 |
 
