@@ -58,3 +58,14 @@ a job that does not fit starts when no other is running. A strict limit would de
 
 A load's estimate now includes the held writes twice, as the row and as the ledger, so the three jobs run one at a time. The row is no longer copied before it is decoded, and a JSON export
 keeps no dependencies. The estimate is too high for held photos, which are in pages. Their loads then run alone, which costs concurrency but little time.
+
+## The storm
+
+Shift change at scale 0.02, with TLS, on three servers of one core and 2 GiB. Other programs used the machine.
+
+| Commit | Catch-up p99 of each run |
+| --- | --- |
+| `6d2a51cf`, before `WorkMemory` | 1.84 and 2.09 s |
+| `5d8e4813`, with it | 1.81, 3.35 and 2.04 s |
+
+In the run of 3.35 s, the kernel and other programs took 0.4 to 0.9 of the servers' three cores during the storm. These runs show no slowdown, but could not show a small one.
