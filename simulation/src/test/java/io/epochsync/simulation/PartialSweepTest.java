@@ -82,6 +82,33 @@ final class PartialSweepTest {
     assertThat(readStatus(purge).pendingReplicas()).containsExactly(node.getId());
   }
 
+  @Test
+  void sweepDoesNotForgetAnOldDiskThatItHasNotCovered() {
+    SimulatedNode node = findNodeWithoutReplicas();
+    SimulatedNode.Backup backup = node.createBackup();
+    String first = purgeAndSweep("p1");
+    node.restoreBackup(backup);
+    scenario.isolateNode(node);
+    node.startProcess();
+    String second = startSweep("p2");
+    while (!readStatus(second).pendingReplicas().isEmpty()) {
+      scenario.scheduler.runFor(50);
+    }
+    // The sweep now waits for the timeout of its call to the node.
+    scenario.scheduler.runFor(500);
+    scenario.cluster.getNetwork().unblockLinks();
+    assertThat(readStatus(first).pendingReplicas()).containsExactly(node.getId());
+
+    node.killProcess();
+    scenario.scheduler.runFor(SWEEP_MILLIS);
+
+    assertThat(readStatus(first).pendingReplicas()).containsExactly(node.getId());
+    node.startProcess();
+    scenario.scheduler.runFor(CHECK_MILLIS + SWEEP_MILLIS);
+    assertErased(first);
+    assertErased(second);
+  }
+
   /** The first nodes have the controller. */
   private SimulatedNode findNodeWithoutReplicas() {
     return scenario.cluster.getNodes().reversed().stream()
@@ -116,10 +143,16 @@ final class PartialSweepTest {
   }
 
   private String purgeAndSweep(String patient) {
+    String purge = startSweep(patient);
+    scenario.scheduler.runFor(SWEEP_MILLIS);
+    return purge;
+  }
+
+  /** Returns the ID of the purge of a new {@code patient}. */
+  private String startSweep(String patient) {
     scenario.importPatient(patient, "north");
     String purge = scenario.awaitResult(scenario.administrator.purgePatient(patient, List.of()));
     callService(service -> service.startErasureSweep(AdminCall.of("admin")));
-    scenario.scheduler.runFor(SWEEP_MILLIS);
     return purge;
   }
 

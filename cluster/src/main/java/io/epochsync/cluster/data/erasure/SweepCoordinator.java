@@ -519,7 +519,9 @@ public final class SweepCoordinator implements LeaderTask {
                             loop.getMonotonicMillis() - sweepStartMillis);
                         sweep = null;
                         knownErasedCounts = current.getPurgeCounts();
-                        oldDiskNodes.clear();
+                        // A status call can have found an old disk since the last poll.
+                        oldDiskNodes.removeAll(nodes);
+                        oldDiskNodes.retainAll(view.getNodes());
                       });
             });
   }
