@@ -34,6 +34,8 @@ The simulation's memory was no defect of the node: three copies of the cluster's
 | 20 s after the loss of 3, 9 and 10 nodes: frames; kB | 650; 25 | 650; 25 | 575; 15 |
 
 The first run had 1,000 nodes, and failed the limit for idle frames with 56 a second. A count that is no multiple of three gives each node up to [eight peers](copysets.md) instead of four. That was left.
+With 31, 32, 50 and 100 nodes it is 57, 60, 60 and 58 frames, so that does not grow either, and the test compares 31 with 91 nodes too.
+The frames of a reassignment grow by 29% from 30 to 999 nodes, which exceeds the test's 20%. The run of 999 nodes passed only against a base of 90.
 
 ## Processes on one machine
 

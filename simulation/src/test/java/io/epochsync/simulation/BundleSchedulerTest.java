@@ -68,6 +68,16 @@ final class BundleSchedulerTest {
   }
 
   @Test
+  void underLongBulkLoadTheLeaderReplacesUnusableBundles() {
+    scenario.overloadNode(scenario.leader, 200_000);
+    scenario.scheduler.runFor(65_000);
+    writeRounds(40);
+    scenario.scheduler.runFor(5_000);
+
+    assertThat(isOutdated(scenario.leader)).isFalse();
+  }
+
+  @Test
   void underLongBulkLoadOnlyTheLeaderReplacesOutdatedBundles() {
     scenario.overloadNode(successor, 70_000);
     scenario.scheduler.runFor(2_000);

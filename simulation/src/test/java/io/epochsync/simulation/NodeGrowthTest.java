@@ -39,6 +39,9 @@ final class NodeGrowthTest {
    */
   private static final long MAX_IDLE_FRAMES_PER_NODE = 40 * WINDOW_MILLIS / 1_000;
 
+  private static final long MAX_IDLE_FRAMES_WITH_EIGHT_PEERS =
+      MAX_IDLE_FRAMES_PER_NODE + 4 * 7 * WINDOW_MILLIS / 1_000;
+
   /** The controller's leader also answers up to 400 heartbeats in a second. */
   private static final long MAX_IDLE_FRAMES_OF_BUSIEST_NODE = 500 * WINDOW_MILLIS / 1_000;
 
@@ -85,6 +88,15 @@ final class NodeGrowthTest {
     Traffic idle = new Measurement(SMALL_NODE_COUNT, 8).measureIdleTraffic();
 
     assertThat(idle.framesPerNode).isLessThan(MAX_IDLE_FRAMES_PER_NODE);
+  }
+
+  @Test
+  void idleTrafficDoesNotGrowWithAClusterWhoseSizeIsNoMultipleOfThree() {
+    Traffic small = new Measurement(SMALL_NODE_COUNT + 1, PARTITIONS_PER_NODE).measureIdleTraffic();
+    Traffic large = new Measurement(LARGE_NODE_COUNT + 1, PARTITIONS_PER_NODE).measureIdleTraffic();
+
+    assertThat(large.framesPerNode).isLessThan(MAX_IDLE_FRAMES_WITH_EIGHT_PEERS);
+    assertBoundedGrowth(small, large, MAX_GROWTH);
   }
 
   private static void assertBoundedGrowth(Traffic small, Traffic large, double maxFactor) {

@@ -40,15 +40,19 @@ final class SlowNodeTest {
     assertThat(countLeaders(slowNode)).isBetween(4, 6);
   }
 
-  @Test
-  void slightlySlowerNodesLeadFewerPartitions() {
+  @ParameterizedTest
+  @CsvSource({"1.25, 4, 5", "1.4, 3, 4"})
+  void slightlySlowerNodesLeadFewerPartitions(
+      double slowdown, int minLeaderCount, int maxLeaderCount) {
     cluster.runFor(10_000);
     List<TestNode> slowNodes =
         cluster.getNodes().stream().filter(node -> countLeaders(node) == 6).toList();
     assertThat(slowNodes).hasSize(2);
-    cluster.getNodes().forEach(node -> setSlowdown(node, slowNodes.contains(node) ? 1.4 : 1));
+    cluster.getNodes().forEach(node -> setSlowdown(node, slowNodes.contains(node) ? slowdown : 1));
     cluster.runFor(200_000);
-    assertThat(slowNodes).extracting(SlowNodeTest::countLeaders).isSubsetOf(3, 4);
+    assertThat(slowNodes)
+        .extracting(SlowNodeTest::countLeaders)
+        .isSubsetOf(minLeaderCount, maxLeaderCount);
     assertThat(observeLeaders(60_000)).hasSize(1);
   }
 
@@ -90,6 +94,23 @@ final class SlowNodeTest {
     assertThat(cluster.getNodes()).allMatch(node -> node.getView().isSlow(2));
     assertThat(cluster.getStatus().nodes())
         .allMatch(node -> (node.slowReason() != null) == (node.id() == 2));
+  }
+
+  /** The other nodes get 2,200 thousandths of a core. */
+  @ParameterizedTest
+  @CsvSource({"800, 3500, 1, 1", "1500, 10000, 3, 4"})
+  void nodeWithOverAThirdOfTheCoresKeepsItsShareInAStorm(
+      int availableMillicores, long durationMillis, int minLeaderCount, int maxLeaderCount) {
+    startStorm();
+    TestNode slowerNode = cluster.getNode(2);
+
+    slowerNode.setCpuUsage(new CpuUsage(4_000, 4, availableMillicores, true, 0, 0));
+    cluster.runFor(durationMillis);
+
+    assertThat(countLeaders(slowerNode)).isBetween(minLeaderCount, maxLeaderCount);
+    assertThat(cluster.getNodes()).noneMatch(node -> node.getView().isSlow(2));
+    cluster.runFor(5_000);
+    assertThat(observeLeaders(40_000)).hasSize(1);
   }
 
   @Test

@@ -130,6 +130,11 @@ public final class ReleasePlan {
     return steps;
   }
 
+  /** Returns whether the plan reads its values from the store. */
+  public boolean isLarge() {
+    return input.isLarge();
+  }
+
   /** Returns which size limit the patient would exceed, or null. It can miss. */
   @Nullable String findExceededLimit() {
     return growth.findExceededLimit(image);

@@ -54,7 +54,10 @@ record PatientReadChecker(Checkers checkers, String patient, long requestTime)
       fence.addPatientData(patient, joinRecords(plan, ReleasePlan.RecordChange::current));
       fence.addPatientData(patient, joinRecords(plan, ReleasePlan.RecordChange::result));
       plan.getSteps().forEach(step -> fence.addPatientData(patient, plan.readOperations(step)));
-    } catch (OutdatedImageException _) {
+    } catch (OutdatedImageException failure) {
+      if (!plan.isLarge()) {
+        throw failure;
+      }
       checkers.statistics().countEvent("large reviews that a fold has ended");
     }
   }

@@ -23,9 +23,10 @@ final class BulkLimitTest {
 
   @Test
   void limitSettlesWhereLivePushesBecomeSlow() {
+    runWithoutBacklog(10);
     for (int step = 0; step < 100; step++) {
       nowMillis += STEP_MILLIS;
-      limit.recordLivePush(nowMillis, limit.getBytes() > 200_000 ? 80 : 10);
+      limit.recordLivePush(nowMillis, limit.getBytes() > 200_000 ? 80 : 70);
       limit.adjustLimit(nowMillis, 500, 500);
     }
     assertThat(limit.getBytes()).isBetween(150_000L, 260_000L);
