@@ -22,7 +22,7 @@ import java.util.Set;
 import java.util.TreeSet;
 
 /** The dependencies among the held writes of one patient, until its ledger changes. */
-final class HeldGroups {
+public final class HeldGroups {
   private static final Comparator<HeldMutation> ARRIVAL_ORDER =
       Comparator.comparing(HeldMutation::write, HeldWrite.ARRIVAL_ORDER);
 
@@ -33,7 +33,7 @@ final class HeldGroups {
   private record Scope(Author author, String record) {}
 
   /** It can miss. */
-  HeldGroups(PatientImage image) {
+  public HeldGroups(PatientImage image) {
     resolveWholeRecords(image);
     ledger = image.getLedger();
     Collection<HeldMutation> writes = ledger.getHeldMutations();
@@ -71,7 +71,7 @@ final class HeldGroups {
    * Returns the groups of those {@code keys} that are held, in order of arrival, except that a
    * write follows its dependencies. Writes that depend on a cycle come last.
    */
-  List<HeldMutation> listGroups(List<String> keys) {
+  public List<HeldMutation> listGroups(List<String> keys) {
     Map<String, Integer> blockerCounts = new HashMap<>();
     SequencedSet<String> unvisited = new LinkedHashSet<>(keys);
     Queue<HeldMutation> ready = new PriorityQueue<>(ARRIVAL_ORDER);

@@ -215,13 +215,24 @@ final class PatientArchive {
         lostWriteCount);
   }
 
-  /** A field keeps its whole entry in memory, so the draft is encoded again from time to time. */
+  /** A release of which only a part is archived counts as missing, so its writes stay held. */
   private DetachedPatient.Draft applyConsecutiveEntries(DetachedPatient.Draft base) {
+    long lastSequence = base.getEntryCount();
+    while (entries.containsKey(lastSequence + 1)) {
+      lastSequence++;
+    }
+    TrailingRelease release =
+        TrailingRelease.readRelease(this::readJournalEntry, base.getEntryCount(), lastSequence);
+    DetachedPatient.Draft draft = applyEntries(base, release.previousSequence());
+    return release.hasWholeGroups(draft.image) ? applyEntries(draft, lastSequence) : draft;
+  }
+
+  /** A field keeps its whole entry in memory, so the draft is encoded again from time to time. */
+  private DetachedPatient.Draft applyEntries(DetachedPatient.Draft base, long lastSequence) {
     DetachedPatient.Draft draft = base;
     long byteCount = 0;
-    while (entries.containsKey(draft.getEntryCount() + 1)) {
-      JournalEntry entry =
-          restoreRecordIds(readEntry(requireNonNull(entries.get(draft.getEntryCount() + 1))));
+    while (draft.getEntryCount() < lastSequence) {
+      JournalEntry entry = readJournalEntry(draft.getEntryCount() + 1);
       draft.applyEntry(entry);
       byteCount += entry.operations().getByteCount();
       if (byteCount > MAX_DRAFT_ENTRY_BYTES) {
@@ -232,6 +243,10 @@ final class PatientArchive {
       }
     }
     return draft;
+  }
+
+  private JournalEntry readJournalEntry(long sequence) {
+    return restoreRecordIds(readEntry(requireNonNull(entries.get(sequence))));
   }
 
   private static ExportEvent.Entry readEntry(Supplier<ExportRecord> source) {

@@ -296,6 +296,62 @@ final class RestoreTest {
         .isEqualTo(MutationResult.Reason.KEY_REUSED);
   }
 
+  /** A copy has two entries for each write. The archive can end after any entry. */
+  @ParameterizedTest
+  @CsvSource({
+    "RELEASE, 0",
+    "RELEASE, 1",
+    "RELEASE, 2",
+    "COPY, 0",
+    "COPY, 1",
+    "COPY, 2",
+    "COPY, 3",
+    "COPY, 5"
+  })
+  void restoresAReleasedGroupWholeOrHoldsAllOfIt(Command.Review.Action action, int missingCount) {
+    List<String> keys = List.of("first", "second", "third");
+    takeSnapshot();
+    holdWrite("unrelated", "unknown");
+    if (action.isCopy()) {
+      holdWrite("first", "unknown");
+    } else {
+      cluster.writeMutation(
+          NORTH, NURSE, Mutation.of("first", patient, Operations.of(Operation.update("first"))));
+    }
+    holdWrite("second", "first");
+    holdWrite("third", "second");
+    cluster.commitCommand(
+        NORTH.partition(),
+        new Command.Review("north", patient, action, keys, 1L, "admin", null, 1));
+    archive.addAll(exporter.readAllStreams());
+    long lastSequence = cluster.getTeam(NORTH).findCopy(patient).getEntryCount() - missingCount;
+    archive.removeIf(
+        event -> event instanceof ExportEvent.Entry entry && entry.sequence() > lastSequence);
+
+    restoreArchive();
+
+    boolean isWhole = missingCount == 0;
+    assertThat(readRecordIds(NEW_NORTH))
+        .isEqualTo(isWhole ? Set.of("chart", "first", "second", "third") : Set.of("chart"));
+    var ledger = getHome(NEW_NORTH).getImage().getLedger();
+    assertThat(ledger.getRestoredVersions())
+        .containsExactly(Map.entry(RESTORE_ID, isWhole ? 4L : 1L));
+    assertThat(ledger.listHeldWrites().stream().filter(write -> !write.isDiscarded()))
+        .hasSize(isWhole ? 1 : 4);
+    restored.commitCommand(
+        NEW_NORTH.partition(),
+        new Command.Review("north", patient, action, keys, 1L, "admin", null, 2));
+    assertThat(getHome(NEW_NORTH).getVersion()).isEqualTo(4);
+  }
+
+  private void holdWrite(String key, String dependencyKey) {
+    var after =
+        List.of(new Dependency(dependencyKey, Dependency.UNACKNOWLEDGED, List.of(), List.of()));
+    Operations operations = createWrite(key).operations();
+    cluster.writeMutation(
+        NORTH, NURSE, new Mutation(key, patient, operations, 0, null, true, false, null, after));
+  }
+
   @Test
   void purgeWithoutAnArchivedErasureIsErasedAtTheRestore() {
     takeSnapshot();
