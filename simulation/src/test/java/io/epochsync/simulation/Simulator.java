@@ -11,6 +11,7 @@ import io.epochsync.cluster.data.replica.PartitionReplica;
 import io.epochsync.consensus.simulated.Scheduler;
 import io.epochsync.core.model.Author;
 import io.epochsync.core.partition.Partition;
+import io.epochsync.protocol.ErrorCode;
 import io.epochsync.protocol.Limits;
 import io.epochsync.protocol.Mutation;
 import io.epochsync.simulation.check.Checkers;
@@ -278,14 +279,23 @@ final class Simulator {
     int replicaCount = 0;
     for (SimulatedNode node : cluster.getNodes()) {
       DirectReader reader = new DirectReader(cluster, AUDITOR, team);
-      awaitResult(
-          "a pull ends",
-          reader.startPull(node, maxBytes, SyncService.PageEncoding.BINARY, false).end());
+      awaitPull(reader, node, maxBytes);
+      // A node that is still judged slow redirects a reader once, and must serve its next pull.
+      if (reader.getLastRefusal() != null
+          && reader.getLastRefusal().getCode() == ErrorCode.WRONG_NODE) {
+        awaitPull(reader, node, maxBytes);
+      }
       replicaCount += reader.takeEvents().isEmpty() ? 0 : 1;
     }
     assertThat(replicaCount)
         .as("serving replicas of %s", team)
         .isGreaterThanOrEqualTo(cluster.getShape().replicationFactor());
+  }
+
+  private void awaitPull(DirectReader reader, SimulatedNode node, int maxBytes) {
+    awaitResult(
+        "a pull ends",
+        reader.startPull(node, maxBytes, SyncService.PageEncoding.BINARY, false).end());
   }
 
   private <T> T callCluster(String description, Function<ClusterNode, CompletableFuture<T>> call) {
