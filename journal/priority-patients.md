@@ -52,8 +52,36 @@ If the target is missed, the next step is to send the stored image and the patie
 | Server CPU, s | 6.1, 5.0, 5.4 | 9.4, 7.8, 8.3 |
 | p99 until the priority patients are current, s | | 1.83, 1.11, 1.91 |
 
-That is about 3 CPU seconds for 800 tablets, or 0.5 ms for each requested patient. The shares above hid it, probably because those runs were dominated by the compiler. No profile was taken, so it is open
-how much is the building of states, and how much the compilation of a path that the nodes' warm-up does not run.
+That is about 3 CPU seconds for 800 tablets, or 0.5 ms for each requested patient. The shares above hid it, probably because those runs were dominated by the compiler.
+
+### Profile
+
+One storm at scale 0.01 with 1,600 tablets and 8 priority patients each, without the nodes' warm-up, was sampled every 5 ms on an overloaded machine. It had no violation.
+It sent 11,764 priority states. In its first 10 s, the builds of single states took 3.7 of 22.8 sampled CPU seconds, or about 0.3 ms for each priority state and 2.3 ms for each tablet.
+That includes the builds of gained states, which the profile cannot separate. Planning the priority pages took 0.05 s.
+
+| Part of a build | Share |
+| --- | --- |
+| Compressing the state with zstd at level 1 | 32% |
+| Reading the image and the journal from RocksDB | 27% |
+| Decompressing them | 17% |
+| Applying the journal | 10% |
+| The rest, mostly parsing and encoding | 14% |
+
+So the builds can explain about 1.9 of the 3 CPU seconds above, and three quarters of a build are in zstd and RocksDB, which no warm-up changes.
+The full storm takes about 12 CPU ms for each tablet, so the builds alone would add about 20% there. That is an estimate. **The target is still missed.**
+
+| Option | Result |
+| --- | --- |
+| Send a stored frame or bundle | A recent image is already sent without decoding. A patient needs a state because it has changed, so its image is rarely recent. |
+| Omit unchanged patients | They already get no state, but only 3% were unchanged. |
+| Share builds | They are cached, but a team's tablets rarely draw the same patient, and each write outdates its state. |
+| Do not compress | It would save a third of a build, and cost bytes on the slow links that the feature is for. Not built. |
+| Send the stored image and the later changes | It would save at most half, needs another frame in both clients, and sends more bytes: journals are as large as images. Not built. |
+| Priority pulls in two of the warm-up's four rounds | Built, and `JitWarmUpIT` passed. Not adopted, because it changes the compiled code of every storm, and its effect was not measured. |
+| The generator pushes beside the priority pulls | Both clients do, while the generator's pushes wait, which can overstate the rise. It costs each tablet a second connection. Built, and one checked storm had no violation. Not adopted, because its effect was not measured. |
+
+The comparison of the last two options ran three storms at once, each with warm-up on 10 cores. All six runs exceeded the timeout of 200 s that was set for them, and gave no figure.
 
 ## The Java client with many teams
 
