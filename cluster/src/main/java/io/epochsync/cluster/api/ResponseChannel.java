@@ -47,6 +47,14 @@ public interface ResponseChannel {
     return null;
   }
 
+  /**
+   * Returns whether the node queues catch-ups, and the reader has started none. A reader that has
+   * started one can have a young cursor without being online.
+   */
+  default boolean mayOvertakeCatchUps() {
+    return false;
+  }
+
   /** Reports that the reader is current, although its response continues. */
   default void finishCatchUp() {}
 

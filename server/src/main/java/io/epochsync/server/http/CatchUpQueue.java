@@ -3,11 +3,14 @@ package io.epochsync.server.http;
 import io.epochsync.cluster.api.Caller;
 import io.epochsync.protocol.ApiException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.Queue;
 import java.util.SequencedMap;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +43,10 @@ final class CatchUpQueue {
   /** Until the smallest limit has been exceeded for this long, the rate predicts little. */
   private static final long BURST_MILLIS = 5_000;
 
-  /** A device is active for this long at most, so that an unavailable partition blocks no other. */
+  /**
+   * A device stays active for longer only while its pull waits for this node, so that an
+   * unavailable partition or a stalled reader blocks no other.
+   */
   static final long MAX_ACTIVE_MILLIS = 15_000;
 
   /** A longer delay is shortened by this factor, because the rate can rise meanwhile. */
@@ -67,7 +73,7 @@ final class CatchUpQueue {
 
   private final NavigableMap<Long, Long> firstSequenceBySecond = new TreeMap<>();
 
-  /** Those of the last {@link #MAX_ACTIVE_MILLIS}, in order. */
+  /** Those that are not overdue, ordered by {@code periodStartMillis}. */
   private final Queue<Device> admittedDevices = new ArrayDeque<>();
 
   private int activeCount;
@@ -85,15 +91,22 @@ final class CatchUpQueue {
   private double recentActiveMillis;
   private long rateUpdateMillis;
 
-  private record DeviceKey(String user, String device) {}
+  private record DeviceKey(String user, String device) {
+    static DeviceKey of(Caller caller) {
+      return new DeviceKey(caller.user(), caller.device());
+    }
+  }
 
   private static final class Device {
     final long sequence;
     long lastRequestMillis;
     int requestCount;
     boolean isAdmitted;
-    long admissionMillis;
+    long periodStartMillis;
     boolean isOverdue;
+
+    /** For each of its long pulls, whether the node and not the reader's link delays it. */
+    final List<BooleanSupplier> nodeWaitChecks = new ArrayList<>();
 
     Device(long sequence) {
       this.sequence = sequence;
@@ -130,7 +143,7 @@ final class CatchUpQueue {
       waitingSinceMillis = nowMillis;
       lastCalmMillis = activeCount <= getMinLimit() ? nowMillis : lastCalmMillis;
     }
-    DeviceKey key = new DeviceKey(caller.user(), caller.device());
+    DeviceKey key = DeviceKey.of(caller);
     // The page with its removals has given a waiting device a new cursor.
     boolean isExempt = skipsQueue && !devices.containsKey(key);
     Device device =
@@ -146,12 +159,44 @@ final class CatchUpQueue {
       } else {
         dequeuedCount++;
         device.isAdmitted = true;
-        device.admissionMillis = nowMillis;
-        admittedDevices.add(device);
+        startActivePeriod(device, nowMillis);
       }
     }
     device.requestCount++;
     return device;
+  }
+
+  private synchronized @Nullable Device resumeDevice(Caller caller) {
+    long nowMillis = clockMillis.getAsLong();
+    removeExpiredDevices(nowMillis);
+    Device device = devices.get(DeviceKey.of(caller));
+    if (device == null || !device.isAdmitted || device.isOverdue) {
+      return null;
+    }
+    updateRate(nowMillis);
+    if (device.requestCount++ == 0) {
+      activeCount++;
+      recentFinishedCount--;
+    }
+    return device;
+  }
+
+  private synchronized void startLongPull(Device device, BooleanSupplier waitsForNode) {
+    device.nodeWaitChecks.add(waitsForNode);
+    if (device.isOverdue) {
+      device.isOverdue = false;
+      activeCount++;
+      startActivePeriod(device, clockMillis.getAsLong());
+    }
+  }
+
+  private void startActivePeriod(Device device, long nowMillis) {
+    device.periodStartMillis = nowMillis;
+    admittedDevices.add(device);
+  }
+
+  private synchronized boolean isQueueingOthers(Caller caller) {
+    return getWaitingCount() > 0 && !devices.containsKey(DeviceKey.of(caller));
   }
 
   /** A device from another node's queue shares the number of one that came here at its time. */
@@ -204,7 +249,8 @@ final class CatchUpQueue {
     return Math.max(1, recentFinishedCount) / Math.max(1, recentActiveMillis);
   }
 
-  private synchronized void finishRequest(Device device) {
+  private synchronized void finishRequest(Device device, @Nullable BooleanSupplier waitsForNode) {
+    device.nodeWaitChecks.remove(waitsForNode);
     if (--device.requestCount == 0 && !device.isOverdue) {
       updateRate(clockMillis.getAsLong());
       activeCount--;
@@ -223,10 +269,14 @@ final class CatchUpQueue {
 
   private void removeExpiredDevices(long nowMillis) {
     while (!admittedDevices.isEmpty()
-        && nowMillis - admittedDevices.element().admissionMillis > MAX_ACTIVE_MILLIS) {
-      Device overdue = admittedDevices.remove();
-      overdue.isOverdue = true;
-      activeCount -= overdue.requestCount > 0 ? 1 : 0;
+        && nowMillis - admittedDevices.element().periodStartMillis > MAX_ACTIVE_MILLIS) {
+      Device device = admittedDevices.remove();
+      if (device.nodeWaitChecks.stream().anyMatch(BooleanSupplier::getAsBoolean)) {
+        startActivePeriod(device, nowMillis);
+      } else {
+        device.isOverdue = true;
+        activeCount -= device.requestCount > 0 ? 1 : 0;
+      }
     }
     while (!devices.isEmpty()
         && (devices.size() > maxDeviceCount
@@ -240,6 +290,7 @@ final class CatchUpQueue {
     private final Caller caller;
     private final long queuedMillis;
     private @Nullable Device device;
+    private @Nullable BooleanSupplier waitsForNode;
     private boolean isReleased;
     private boolean wasRequested;
 
@@ -265,9 +316,35 @@ final class CatchUpQueue {
       }
     }
 
+    /**
+     * Counts a pull of a recently admitted device from its start. It can wait long for the page
+     * after its removals, and meanwhile the node must not admit another device in its stead.
+     */
+    synchronized void acquireIfAdmitted() {
+      if (device == null && !isReleased) {
+        device = resumeDevice(caller);
+      }
+    }
+
+    /**
+     * Keeps the device of an acquired permit active beyond {@link #MAX_ACTIVE_MILLIS} while {@code
+     * check} is true. Any thread can run {@code check}, which must take no lock.
+     */
+    synchronized void keepActiveWhile(BooleanSupplier check) {
+      if (device != null && !isReleased && waitsForNode == null) {
+        waitsForNode = check;
+        startLongPull(device, check);
+      }
+    }
+
+    /** Returns whether devices wait, and this one has neither waited nor been admitted. */
+    boolean mayOvertake() {
+      return queuedMillis == 0 && isQueueingOthers(caller);
+    }
+
     synchronized void release() {
       if (device != null && !isReleased) {
-        finishRequest(device);
+        finishRequest(device, waitsForNode);
       }
       isReleased = true;
     }

@@ -62,6 +62,7 @@ final class Exchange {
   private UnaryOperator<Request> attachCall = UnaryOperator.identity();
   private String corsHeaders = "";
   private boolean isTabletCall;
+  private boolean isAdminCall;
   private byte[] body = NO_BYTES;
   private long receivedBytes;
   private boolean isKeepAlive;
@@ -214,6 +215,11 @@ final class Exchange {
     return refusal != null || permit == null ? refusal : permit.tryAcquire(skipsQueue);
   }
 
+  /** Returns null unless the request has a tablet's token. Any thread may call this method. */
+  CatchUpQueue.@Nullable Permit findCatchUpPermit() {
+    return catchUpPermit;
+  }
+
   /** Any thread may call this method. */
   void finishCatchUp() {
     CatchUpQueue.Permit permit = catchUpPermit;
@@ -223,6 +229,9 @@ final class Exchange {
   }
 
   private IdleConnections.State selectIdleState() {
+    if (isAdminCall) {
+      return IdleConnections.State.ADMIN;
+    }
     CatchUpQueue.Permit permit = catchUpPermit;
     if (permit != null && permit.wasRefused()) {
       return IdleConnections.State.QUEUED;
@@ -285,6 +294,7 @@ final class Exchange {
       route.authorize(principal);
     }
     isTabletCall = route.permissions().contains(Permission.DEVICE);
+    isAdminCall = principal != null && !principal.isDeviceOnly();
     if (route.options().contains(Route.Option.CHECKS_HISTORY)) {
       requireHistory(head.headers().get(PullRequest.HISTORY_HEADER));
     }
@@ -428,6 +438,10 @@ final class Exchange {
     switch (route.action()) {
       case Route.GatedHandler handler -> {
         gatedChannel = new GatedChannel(this, connection, server, request);
+        CatchUpQueue.Permit permit = catchUpPermit;
+        if (permit != null) {
+          permit.acquireIfAdmitted();
+        }
         handler.handleRequest(request, gatedChannel);
       }
       case Route.Handler handler -> {

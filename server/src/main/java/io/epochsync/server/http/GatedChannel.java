@@ -31,8 +31,11 @@ final class GatedChannel implements ResponseChannel {
   /** Larger pages wait behind live writes and removals. */
   private static final int MAX_URGENT_PAGE_BYTES = 16 << 10;
 
-  /** A reader that takes longer to accept a page waits for its own link, and not for the node. */
+  /** A reader that blocks one page for longer waits for its own link, and not for the node. */
   private static final long SLOW_PAGE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** So does one that blocks all pages of its response for longer. */
+  private static final long SLOW_RESPONSE_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private static final int MAX_FRAMING_BYTES = 1 << 10;
 
@@ -48,12 +51,13 @@ final class GatedChannel implements ResponseChannel {
   private final boolean acceptsFrames;
   private final @Nullable String administrator;
   private final long startNanos = System.nanoTime();
+  private final long blockedNanosBeforeResponse;
 
   /** The transmission that the kernel has not accepted in full. */
   private @Nullable Transmission current;
 
   private boolean isCurrentStarted;
-  private long writeStartNanos;
+  private long blockedNanosBeforePage;
   private boolean isHeadWritten;
   private boolean isEnded;
   private @Nullable ApiException pendingError;
@@ -66,6 +70,8 @@ final class GatedChannel implements ResponseChannel {
     this.server = server;
     acceptsFrames = request.acceptsFrames();
     administrator = request.findAdministrator();
+    blockedNanosBeforeResponse = getBlockedNanos();
+    blockedNanosBeforePage = blockedNanosBeforeResponse;
   }
 
   @Override
@@ -119,12 +125,29 @@ final class GatedChannel implements ResponseChannel {
 
   @Override
   public @Nullable ApiException findWaitRefusal() {
+    finishCatchUp();
     return server.connectionLimit().findLongRequestRefusal();
   }
 
   @Override
   public @Nullable ApiException findCatchUpRefusal(boolean skipsQueue) {
-    return exchange.findCatchUpRefusal(skipsQueue);
+    ApiException refusal = exchange.findCatchUpRefusal(skipsQueue);
+    CatchUpQueue.Permit permit = exchange.findCatchUpPermit();
+    if (refusal == null && permit != null) {
+      permit.keepActiveWhile(
+          () -> getBlockedNanos() - blockedNanosBeforeResponse < SLOW_RESPONSE_NANOS);
+    }
+    return refusal;
+  }
+
+  @Override
+  public boolean mayOvertakeCatchUps() {
+    CatchUpQueue.Permit permit = exchange.findCatchUpPermit();
+    return permit != null && permit.mayOvertake();
+  }
+
+  private long getBlockedNanos() {
+    return connection.getWriter().getBlockedNanos();
   }
 
   @Override
@@ -256,7 +279,6 @@ final class GatedChannel implements ResponseChannel {
       withdrawCurrent();
       return;
     }
-    writeStartNanos = isCurrentStarted ? writeStartNanos : System.nanoTime();
     isCurrentStarted = true;
     boolean isComplete = json == null || json.isComplete();
     isEnded =
@@ -315,9 +337,11 @@ final class GatedChannel implements ResponseChannel {
     if (transmission.getResponse() instanceof GatedResponse.Frames page) {
       server.metrics().countPage(page.frames());
     }
-    if (System.nanoTime() - writeStartNanos > SLOW_PAGE_NANOS) {
+    long blockedNanos = getBlockedNanos();
+    if (blockedNanos - blockedNanosBeforePage > SLOW_PAGE_NANOS) {
       finishCatchUp();
     }
+    blockedNanosBeforePage = blockedNanos;
     connection.getTracker().trackTransmission(transmission);
     transmission.onWritten();
     if (isEnded) {

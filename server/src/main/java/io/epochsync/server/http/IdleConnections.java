@@ -25,7 +25,9 @@ final class IdleConnections {
     /** Its tablet waits in the {@link CatchUpQueue}. */
     QUEUED(250, 10_000),
     /** It can be in its handshake, between two steps of a sync, or that of a live client. */
-    OTHER(2_000, 30_000);
+    OTHER(2_000, 30_000),
+    /** Its token was not a tablet's. A revoke must not wait behind a storm's handshakes. */
+    ADMIN(2_000, 600_000);
 
     /** No connection is evicted sooner. */
     private final long minIdleNanos;

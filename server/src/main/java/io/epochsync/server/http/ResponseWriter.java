@@ -31,6 +31,7 @@ final class ResponseWriter {
   private final ServerContext server;
   private final Deadline deadline;
   private long unblockedBytes;
+  private volatile long blockedNanos;
 
   /**
    * Bytes to write.
@@ -106,6 +107,14 @@ final class ResponseWriter {
     return socket.getStalledMillis();
   }
 
+  /**
+   * Returns the total time for which the kernel has refused this connection's slices. Time in the
+   * egress queue does not count. Any thread may call this method.
+   */
+  long getBlockedNanos() {
+    return blockedNanos + TimeUnit.MILLISECONDS.toNanos(getStalledMillis());
+  }
+
   int getSliceLimit() {
     return thread.getSliceLimit(unblockedBytes);
   }
@@ -156,6 +165,8 @@ final class ResponseWriter {
       unblockedBytes += byteCount;
     } else {
       unblockedBytes = 0;
+      long sinceNanos = System.nanoTime();
+      write.addListener(_ -> addBlockedNanos(System.nanoTime() - sinceNanos));
       deadline.start(
           server.getWriteTimeoutNanos() + server.getTransferNanos(byteCount),
           () -> resetConnection(ResetCause.WRITE_TIMEOUT));
@@ -171,6 +182,11 @@ final class ResponseWriter {
             channel.pipeline().fireExceptionCaught(write.cause());
           }
         });
+  }
+
+  @SuppressWarnings("NonAtomicVolatileUpdate") // Only the I/O thread writes blockedNanos.
+  private void addBlockedNanos(long durationNanos) {
+    blockedNanos += durationNanos;
   }
 
   private void continueOutput(Output output, long remainingBytes, long countedBytes) {

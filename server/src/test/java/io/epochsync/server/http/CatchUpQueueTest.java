@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -87,6 +88,56 @@ class CatchUpQueueTest {
 
     assertThat(createPermit(4).tryAcquire(false)).isNull();
     assertThat(queue.getActiveCount()).isOne();
+  }
+
+  @Test
+  void countsAPullForAsLongAsItWaitsForTheNode() {
+    AtomicBoolean waitsForNode = new AtomicBoolean(true);
+    List<CatchUpQueue.Permit> active = fillQueue();
+    active.forEach(permit -> permit.keepActiveWhile(waitsForNode::get));
+    nowMillis += CatchUpQueue.MAX_ACTIVE_MILLIS + 1;
+    assertThat(createPermit(4).tryAcquire(false)).isNotNull();
+    active.getFirst().release();
+    assertThat(queue.getActiveCount()).isEqualTo(3);
+
+    waitsForNode.set(false);
+    nowMillis += CatchUpQueue.MAX_ACTIVE_MILLIS + 1;
+    assertThat(queue.getActiveCount()).isZero();
+    active.forEach(CatchUpQueue.Permit::release);
+    assertThat(queue.getActiveCount()).isZero();
+  }
+
+  @Test
+  void countsTheLongPullOfAnOverdueDevice() {
+    fillQueue().forEach(CatchUpQueue.Permit::release);
+    nowMillis += CatchUpQueue.MAX_ACTIVE_MILLIS + 1;
+    CatchUpQueue.Permit pull = createPermit(0);
+    assertThat(pull.tryAcquire(false)).isNull();
+    pull.keepActiveWhile(() -> true);
+    assertThat(queue.getActiveCount()).isOne();
+    pull.release();
+    assertThat(queue.getActiveCount()).isZero();
+  }
+
+  @Test
+  void countsThePullAfterAPushFromItsStart() {
+    fillQueue().forEach(CatchUpQueue.Permit::release);
+    IntStream.range(0, 5).forEach(index -> createPermit(index).acquireIfAdmitted());
+
+    assertThat(queue.getActiveCount()).isEqualTo(4);
+    assertThat(createPermit(4).tryAcquire(false)).isNotNull();
+  }
+
+  @Test
+  void letsOnlyADeviceWithoutACatchUpOvertakeWaitingOnes() {
+    fillQueue();
+    assertThat(createPermit(5).mayOvertake()).isFalse();
+    assertThat(createPermit(4).tryAcquire(false)).isNotNull();
+
+    assertThat(createPermit(5).mayOvertake()).isTrue();
+    assertThat(createPermit(5, 1_000).mayOvertake()).isFalse();
+    assertThat(createPermit(4).mayOvertake()).isFalse();
+    assertThat(createPermit(0).mayOvertake()).isFalse();
   }
 
   @Test

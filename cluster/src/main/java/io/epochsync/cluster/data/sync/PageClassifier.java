@@ -19,8 +19,17 @@ final class PageClassifier {
   /** A pull with few changes can still have large ones, or many gained patients. */
   private static final int MAX_LIVE_PAGES = 4;
 
+  /** An online tablet's poll can need more, because it has the writes of a storm. */
+  private static final int MAX_OVERTAKING_PAGES = 16;
+
+  private final boolean overtakesCatchUps;
   private int consecutivePageCount;
   private PageClass current = PageClass.LIVE;
+
+  /** With {@code overtakesCatchUps}, the pull has the highest limits whatever its team's size. */
+  PageClassifier(boolean overtakesCatchUps) {
+    this.overtakesCatchUps = overtakesCatchUps;
+  }
 
   PageClass getCurrentClass() {
     return current;
@@ -33,7 +42,7 @@ final class PageClassifier {
     } else if (plan.isResync()) {
       current = PageClass.RESYNC;
     } else if (current == PageClass.RESYNC
-        || consecutivePageCount >= MAX_LIVE_PAGES
+        || consecutivePageCount >= (overtakesCatchUps ? MAX_OVERTAKING_PAGES : MAX_LIVE_PAGES)
         || (position instanceof StartPosition.At at
             && isLongBacklog(
                 team.getFeed().getHeadOffset() - at.cursor().offset(), team.getPatientCount()))) {
@@ -48,9 +57,9 @@ final class PageClassifier {
     }
   }
 
-  private static boolean isLongBacklog(long changeCount, long patientCount) {
+  private boolean isLongBacklog(long changeCount, long patientCount) {
+    int minLimit = overtakesCatchUps ? MAX_LIVE_CHANGE_LIMIT : MIN_LIVE_CHANGE_LIMIT;
     return changeCount
-        > Math.clamp(
-            LIVE_CHANGES_PER_PATIENT * patientCount, MIN_LIVE_CHANGE_LIMIT, MAX_LIVE_CHANGE_LIMIT);
+        > Math.clamp(LIVE_CHANGES_PER_PATIENT * patientCount, minLimit, MAX_LIVE_CHANGE_LIMIT);
   }
 }

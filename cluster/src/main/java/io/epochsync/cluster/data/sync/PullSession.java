@@ -67,7 +67,7 @@ final class PullSession implements GatedTransmission.Sender {
   private final LostCursorCheck lostCursors;
   private final ReaderBalancer balancer;
   private final PullPlanner planner;
-  private final PageClassifier classifier = new PageClassifier();
+  private final PageClassifier classifier;
   private final StreamKeepalive keepalive;
   private final UnsentWork unsentWork;
   private final Partition state;
@@ -143,6 +143,10 @@ final class PullSession implements GatedTransmission.Sender {
     this.position = position;
     requestPosition = position;
     state = replica.getState();
+    // A reader at a follower can have been moved there in the middle of its catch-up.
+    classifier =
+        new PageClassifier(
+            replica.isLeader() && isOnline() && pull.channel().mayOvertakeCatchUps());
     reader = new Author(pull.caller().user(), pull.caller().device());
     authenticatedDevice =
         !pull.caller().hasToken() && position instanceof StartPosition.At(Cursor cursor)
