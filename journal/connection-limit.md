@@ -66,6 +66,20 @@ In the second run on separate machines, a tablet stopped counting at its first l
 Up to 31,744 pulls were open although the limit was about 620 a node, so connections ran out. The state thread serves pulls in turn, which makes the wait for a first page a small part of the whole. A tablet now counts until its pull ends.
 That run sent 83 GB, at 0.5 GB/s at best, so these servers need at least 165 s, and a p99 of 60 s needs about 40% more throughput whatever the admission.
 
+### The count missed the node's own backlog
+
+In the third run on separate machines (`6320834c`), all 70,000 became current with zero violations, a p50 of 79 s and a p99 of 173 s. Live writes had a p99 of 0.49 s, revokes of 25 s and polls of 89 s.
+The limit stayed at its minimum of 620, but each server had about 8,500 open pulls. Throughput fell from 0.6 to 0.2 GB/s meanwhile, and 33,131 requests got no response.
+
+| Cause | Evidence | Change |
+| --- | --- | --- |
+| A tablet stopped counting after 15 s, also if the node had delayed it | From 55 to 113 s, a server admitted about 47 tablets a second. 620 in 15 s are 41. | It counts for as long as its pull waits for the node. |
+| A pull did not count until the page after its removals, and the second for a slow page included the egress queue | From 21 to 41 s, a server admitted about 190 a second and finished 90. The run cannot tell these two apart. | An admitted tablet's pull counts from its start. Only the time in which its socket is blocked makes a link slow. |
+| A poll with a storm's writes became a catch-up, which passed the queue and then waited in order | About 10,000 of the 25,000 open pulls were not those of storm tablets, by the progress of one generator. | While tablets are queued, it is `live`. Without a queue nothing changes, so the reference storm keeps its order. |
+| A revoke waited for a new connection, and not at the fence | Every revoke took less than 3 s inside the servers, which evicted 198,376 connections. | Administrators' connections are evicted last. |
+
+**The wrong guess** was that elapsed time shows a slow link or an unavailable partition. Overload takes time too, so it admitted more. The changes were not measured apart.
+
 ### Runs
 
 `CatchUpQueueTest` has a model in which 24,000 devices arrive within a minute, as on one of twelve servers.
@@ -98,6 +112,7 @@ whose speed varied twofold, and the builds differ in other changes too.
 
 - **A full link with round trips of microseconds still collapses** (last two rows, an HTB class on loopback). The egress window counts bytes for only 30 round trips, so it probably limits nothing there, and the link drops packets.
   A minimum for that time would delay readers behind [stalled ones](http-server.md#bugs). The smoothed round-trip time may tell the two cases apart.
-- The polls' p99 did not fall, also with young cursors. A poll that has become a catch-up passes the queue, but probably still waits behind the admitted pulls.
-- A tablet does not count between its push and the page after its removals. The kept build had up to 4,623 open pulls under a limit of 3,750.
+- While no tablet is queued, a poll that has become a catch-up still waits behind the admitted pulls.
+- An administrator's new connection waits behind the tablets' handshakes.
+- Readers that wait for their address's part of the egress window count as waiting for the node, even if their shared link is the limit.
 - The generator pulls after its push, whereas the libraries pull at once, and so get their removals before they wait.

@@ -39,6 +39,20 @@ final class PageClassTest {
   }
 
   @Test
+  void largePollOfAnOnlineTabletHasSixteenLivePagesWhileTheNodeQueuesCatchUps() {
+    pushRecords("storm", 2_100);
+    DirectReader.Pull pull =
+        reader.startPull(
+            scenario.leader, Limits.MIN_PAGE_BYTES, SyncService.PageEncoding.BINARY, false);
+    pull.socket().allowOvertaking();
+    scenario.awaitResult(pull.end());
+
+    List<PageClass> pageClasses = reader.takePageClasses();
+    assertThat(pageClasses).startsWith(PageClass.LIVE).isSorted();
+    assertThat(pageClasses.indexOf(PageClass.CATCH_UP)).isEqualTo(16);
+  }
+
+  @Test
   void pageThatWaitsForTheLinkIsPrecededByAKeepalive() {
     reader.takeEvents();
     pushRecords("offline", 2_100);

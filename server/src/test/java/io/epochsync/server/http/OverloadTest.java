@@ -240,6 +240,24 @@ class OverloadTest {
   }
 
   @Test
+  void evictsTheConnectionOfATabletBeforeAnOlderOneOfAnAdministrator() throws Exception {
+    try (TestServer server = startServer("maxConnections", 2);
+        RawConnection administrator = server.connectAdministrator();
+        RawConnection idle = server.connect("idle")) {
+      assertThat(administrator.requestEcho("").getStatus()).isEqualTo(200);
+      idle.requestEcho("");
+      // Both connections must exceed their minimum idle time of 2 s.
+      Thread.sleep(2_100);
+      try (RawConnection arriving = server.connect("arriving")) {
+        server.openChannel(arriving, Frame.MEDIA_TYPE);
+        server.waitForReset(ResetCause.CONNECTION_LIMIT);
+        assertThat(administrator.requestEcho("").getStatus()).isEqualTo(200);
+        assertThat(idle.countBytesUntilClosed()).isZero();
+      }
+    }
+  }
+
+  @Test
   void queuesACatchUpUntilAnotherHasEnded() throws Exception {
     try (TestServer server = startServer("maxCatchUps", 1);
         RawConnection second = server.connect("second")) {

@@ -62,7 +62,8 @@ final class TestServer implements AutoCloseable {
             Route.create(
                 "POST /echo",
                 request -> completedFuture(Response.createJson(request::body)),
-                Permission.DEVICE),
+                Permission.DEVICE,
+                Permission.ACCESS),
             Route.create(
                 "GET /connections",
                 _ -> {
@@ -116,6 +117,13 @@ final class TestServer implements AutoCloseable {
         sockets,
         address,
         secret.createDeviceToken("nurse", device, Instant.now().plusSeconds(600)));
+  }
+
+  RawConnection connectAdministrator() throws IOException {
+    return new RawConnection(
+        sockets,
+        address,
+        secret.createAdminToken("admin", "admin:access", Instant.now().plusSeconds(600)));
   }
 
   /** Requests {@code /gated} on {@code connection} and returns the response's channel. */

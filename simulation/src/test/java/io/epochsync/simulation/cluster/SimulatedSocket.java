@@ -88,6 +88,7 @@ public final class SimulatedSocket implements ResponseChannel {
   private Speed speed;
   private ApiException refusal;
   private ApiException longPullRefusal;
+  private boolean mayOvertakeCatchUps;
   private int openCheckCount;
   private int queuedBytes;
   private long deliveredBytes;
@@ -167,6 +168,16 @@ public final class SimulatedSocket implements ResponseChannel {
   @Override
   public ApiException findCatchUpRefusal(boolean skipsQueue) {
     return longPullRefusal;
+  }
+
+  /** Simulates a node that queues the catch-ups of other readers. */
+  public void allowOvertaking() {
+    mayOvertakeCatchUps = true;
+  }
+
+  @Override
+  public boolean mayOvertakeCatchUps() {
+    return mayOvertakeCatchUps;
   }
 
   @Override
