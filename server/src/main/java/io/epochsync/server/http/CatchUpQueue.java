@@ -31,6 +31,9 @@ final class CatchUpQueue {
   /** Below this part of the limit, the order is ignored, because earlier devices may have gone. */
   private static final double UNORDERED_FRACTION = 0.5;
 
+  /** At a limit of 1, any device takes the only permit, so an overtaken one needs a second. */
+  private static final int MIN_OVERTAKEN_LIMIT = 2;
+
   /** Admitted devices, online ones and moved readers have this multiple of the limit. */
   private static final int CONTINUATION_FACTOR = 2;
 
@@ -218,7 +221,10 @@ final class CatchUpQueue {
     long aheadCount =
         activeCount + (hasPrecedence ? 0 : Math.max(0, device.sequence - dequeuedCount));
     long limit = hasPrecedence ? (long) maxActiveCount * CONTINUATION_FACTOR : getLimit(nowMillis);
-    if (aheadCount < limit || activeCount < limit * UNORDERED_FRACTION) {
+    boolean isOvertaken = device.sequence < dequeuedCount;
+    if (aheadCount < limit
+        || activeCount < limit * UNORDERED_FRACTION
+        || (isOvertaken && activeCount < MIN_OVERTAKEN_LIMIT)) {
       return;
     }
     double estimateMillis = (aheadCount - limit * RETURN_FRACTION) / getFinishedPerMilli();

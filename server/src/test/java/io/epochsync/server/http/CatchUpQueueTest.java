@@ -67,6 +67,20 @@ class CatchUpQueueTest {
   }
 
   @Test
+  void admitsAnOvertakenDeviceAtALimitOfOne() {
+    queue = new CatchUpQueue(1, 1_000, () -> nowMillis);
+    CatchUpQueue.Permit first = createPermit(0);
+    assertThat(first.tryAcquire(false)).isNull();
+    assertThat(createPermit(1).tryAcquire(false)).isNotNull();
+    first.release();
+    assertThat(createPermit(2).tryAcquire(false)).isNull();
+
+    assertThat(createPermit(3).tryAcquire(false)).isNotNull();
+    assertThat(createPermit(1).tryAcquire(false)).isNull();
+    assertThat(createPermit(3).tryAcquire(false)).isNotNull();
+  }
+
+  @Test
   void doesNotWaitForDevicesThatHaveGone() {
     List<CatchUpQueue.Permit> active = fillQueue();
     IntStream.range(4, 100).forEach(index -> createPermit(index).tryAcquire(false));
