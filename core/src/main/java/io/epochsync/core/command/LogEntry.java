@@ -13,8 +13,11 @@ public record LogEntry(int featureLevel, long timeMillis, List<Command> commands
     ByteWriter header =
         new ByteWriter(32)
             .writeByte(featureLevel)
-            .writeVarint(timeMillis)
-            .writeVarint(encodedCommands.size());
+            .writeVarint(timeMillis);
+    if (featureLevel >= 6) {
+      header.writeInt(0x5EED);
+    }
+    header.writeVarint(encodedCommands.size());
     int byteCount = header.size();
     for (byte[] command : encodedCommands) {
       byteCount += command.length;
@@ -27,6 +30,10 @@ public record LogEntry(int featureLevel, long timeMillis, List<Command> commands
   public static LogEntry decode(byte[] payload) {
     ByteReader reader = new ByteReader(payload);
     int featureLevel = FeatureLevel.readLevel(reader, "log entry");
-    return new LogEntry(featureLevel, reader.readVarint(), reader.readList(Command.CODEC::read));
+    long timeMillis = reader.readVarint();
+    if (featureLevel >= 6 && reader.readInt() != 0x5EED) {
+      throw new IllegalStateException("the entry has no seed");
+    }
+    return new LogEntry(featureLevel, timeMillis, reader.readList(Command.CODEC::read));
   }
 }

@@ -68,7 +68,15 @@ public final class Team extends Persistent {
       @Nullable Boolean acceptsLateNotes,
       @Nullable Integer restoreCount,
       @Nullable Long restoreEpoch,
-      StoredBundles.@Nullable Summary bundles) {}
+      StoredBundles.@Nullable Summary bundles,
+      @Nullable Long lastEntryMillis) {}
+
+  private @Nullable Long lastEntryMillis;
+
+  public void recordEntryTime(long timeMillis) {
+    lastEntryMillis = timeMillis;
+    changes.markDirty(this);
+  }
 
   public Team(
       String name, PatientStorage storage, BuildCache cache, RevokedDevices revokedSharedDevices) {
@@ -98,6 +106,7 @@ public final class Team extends Persistent {
           team.restoreCount = Objects.requireNonNullElse(row.restoreCount, 0);
           team.restoreEpoch = Objects.requireNonNullElse(row.restoreEpoch, 0L);
           team.bundles.setSummary(row.bundles);
+team.lastEntryMillis = row.lastEntryMillis;
         });
     Table.MEMBER.loadRows(
         store, MEMBER_CODEC, member -> teams.apply(member.team()).indexMember(member));
@@ -431,7 +440,7 @@ public final class Team extends Persistent {
             acceptsLateNotes,
             restoreCount,
             restoreEpoch,
-            bundles.findSummary()));
+            bundles.findSummary(), lastEntryMillis));
   }
 
   /** Appends a new removal, or one that is migrated from store format 1. */

@@ -274,6 +274,7 @@ final class Balancer {
           TeamRecord _,
           HostsRecord _,
           FeatureLevelRecord _,
+ io.epochsync.cluster.control.state.FormerLevelRecord _,
           HistoryRecord _,
           InconsistencyRecord _,
           OriginRecord _ -> {}

@@ -93,7 +93,8 @@ public final class ControllerClient {
     ByteWriter body = new ByteWriter();
     report.write(body);
     HintRequest.CODEC.write(hints, body);
-    return startCall(ControllerRequest.Type.HEARTBEAT, body, 0).thenApply(HeartbeatResponse::read);
+    body.writeVarint(loop.getWallMillis());
+    return startCall(cache.getState().getFeatureLevel() >= 6 ? ControllerRequest.Type.TIMED_HEARTBEAT : ControllerRequest.Type.HEARTBEAT, body, 0).thenApply(HeartbeatResponse::read);
   }
 
   public CompletableFuture<Void> synchronizeCache() {

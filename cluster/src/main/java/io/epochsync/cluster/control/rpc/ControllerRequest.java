@@ -63,7 +63,9 @@ public record ControllerRequest(
     RECORD_CALL,
     /** A {@code HistoryLoss}. */
     @Tag(13)
-    DECLARE_LOSS
+    DECLARE_LOSS,
+    @Tag(14)
+    TIMED_HEARTBEAT
   }
 
   public static ControllerRequest decode(byte[] bytes) {
