@@ -21,7 +21,7 @@ from restorable_cluster import RestorableCluster
 
 # The full ID of the commit of the release that precedes the latest feature level. While no earlier release
 # has a level in common with the checkout, it is None, and the checkout is both releases.
-PREVIOUS_COMMIT = "84614937c7189af32de3d419ca48eba69e39fec9"
+PREVIOUS_COMMIT = None
 TEAMS = ["north", "south", "east", "west"]
 TEAMS_BY_PATIENT = {f"{team}-patient": [team] for team in TEAMS} | {"shared": TEAMS[:2], "moving": TEAMS[2:3]}
 PAUSE_SECONDS = 0.1

@@ -13,11 +13,8 @@ public record LogEntry(int featureLevel, long timeMillis, List<Command> commands
     ByteWriter header =
         new ByteWriter(32)
             .writeByte(featureLevel)
-            .writeVarint(timeMillis);
-    if (featureLevel >= 6) {
-      header.writeInt(0x5EED);
-    }
-    header.writeVarint(encodedCommands.size());
+            .writeVarint(timeMillis)
+            .writeVarint(encodedCommands.size());
     int byteCount = header.size();
     for (byte[] command : encodedCommands) {
       byteCount += command.length;
@@ -30,10 +27,6 @@ public record LogEntry(int featureLevel, long timeMillis, List<Command> commands
   public static LogEntry decode(byte[] payload) {
     ByteReader reader = new ByteReader(payload);
     int featureLevel = FeatureLevel.readLevel(reader, "log entry");
-    long timeMillis = reader.readVarint();
-    if (featureLevel >= 6 && reader.readInt() != 0x5EED) {
-      throw new IllegalStateException("the entry has no seed");
-    }
-    return new LogEntry(featureLevel, timeMillis, reader.readList(Command.CODEC::read));
+    return new LogEntry(featureLevel, reader.readVarint(), reader.readList(Command.CODEC::read));
   }
 }

@@ -43,7 +43,6 @@ public final class CursorCodec {
     CursorKey key = keys.get().getFirst();
     ByteWriter writer = new ByteWriter(96).writeByte(FORMAT_VERSION).writeVarint(key.id());
     CODEC.write(cursor, writer);
-    writer.writeBoolean(false); // An appended component that is null.
     return BASE64.encodeToString(
         writer
             .writeRaw(computeMac(key, team, user, writer.getArray(), writer.size()))

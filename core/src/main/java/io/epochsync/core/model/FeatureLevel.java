@@ -24,7 +24,7 @@ public final class FeatureLevel {
   public static final int ROLLING_UPGRADES = 5;
 
   /** The highest level that this release can apply. Writers use the committed level instead. */
-  public static final int LATEST = 6;
+  public static final int LATEST = ROLLING_UPGRADES;
 
   private FeatureLevel() {}
 

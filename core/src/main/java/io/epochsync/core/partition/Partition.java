@@ -454,9 +454,6 @@ public final class Partition {
       }
       results.add(result);
     }
-    if (featureLevel >= 6) {
-      teams.values().forEach(team -> team.recordEntryTime(entry.timeMillis()));
-    }
     messageEncoder.releaseLastMessage();
     lastCommandIndex = appliedIndex;
     OutcomeDigest.addEntry(changes.getDigest(), entry, results);

@@ -68,15 +68,7 @@ public final class Team extends Persistent {
       @Nullable Boolean acceptsLateNotes,
       @Nullable Integer restoreCount,
       @Nullable Long restoreEpoch,
-      StoredBundles.@Nullable Summary bundles,
-      @Nullable Long lastEntryMillis) {}
-
-  private @Nullable Long lastEntryMillis;
-
-  public void recordEntryTime(long timeMillis) {
-    lastEntryMillis = timeMillis;
-    changes.markDirty(this);
-  }
+      StoredBundles.@Nullable Summary bundles) {}
 
   public Team(
       String name, PatientStorage storage, BuildCache cache, RevokedDevices revokedSharedDevices) {
@@ -106,7 +98,6 @@ public final class Team extends Persistent {
           team.restoreCount = Objects.requireNonNullElse(row.restoreCount, 0);
           team.restoreEpoch = Objects.requireNonNullElse(row.restoreEpoch, 0L);
           team.bundles.setSummary(row.bundles);
-team.lastEntryMillis = row.lastEntryMillis;
         });
     Table.MEMBER.loadRows(
         store, MEMBER_CODEC, member -> teams.apply(member.team()).indexMember(member));
@@ -440,7 +431,7 @@ team.lastEntryMillis = row.lastEntryMillis;
             acceptsLateNotes,
             restoreCount,
             restoreEpoch,
-            bundles.findSummary(), lastEntryMillis));
+            bundles.findSummary()));
   }
 
   /** Appends a new removal, or one that is migrated from store format 1. */

@@ -274,7 +274,6 @@ final class Balancer {
           TeamRecord _,
           HostsRecord _,
           FeatureLevelRecord _,
- io.epochsync.cluster.control.state.FormerLevelRecord _,
           HistoryRecord _,
           InconsistencyRecord _,
           OriginRecord _ -> {}

@@ -114,7 +114,7 @@ final class ControllerLeader {
 
   private CompletableFuture<byte[]> dispatchRequest(ControllerRequest.Type type, ByteReader body) {
     return switch (type) {
-      case HEARTBEAT, TIMED_HEARTBEAT ->
+      case HEARTBEAT ->
           completedFuture(
               handleHeartbeat(NodeReport.read(body), HintRequest.CODEC.read(body)).encode());
       case SYNCHRONIZE -> group.confirmLeadership().thenApply(_ -> EMPTY_BODY);

@@ -63,7 +63,7 @@ public final class FeatureLevelPlanner {
         throw createRefusal(level, "node " + node.getId() + " " + reason);
       }
     }
-    return List.of(new FeatureLevelRecord(level), new io.epochsync.cluster.control.state.FormerLevelRecord(state.getFeatureLevel()));
+    return List.of(new FeatureLevelRecord(level));
   }
 
   /**

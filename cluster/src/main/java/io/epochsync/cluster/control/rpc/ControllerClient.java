@@ -93,8 +93,7 @@ public final class ControllerClient {
     ByteWriter body = new ByteWriter();
     report.write(body);
     HintRequest.CODEC.write(hints, body);
-    body.writeVarint(loop.getWallMillis());
-    return startCall(cache.getState().getFeatureLevel() >= 6 ? ControllerRequest.Type.TIMED_HEARTBEAT : ControllerRequest.Type.HEARTBEAT, body, 0).thenApply(HeartbeatResponse::read);
+    return startCall(ControllerRequest.Type.HEARTBEAT, body, 0).thenApply(HeartbeatResponse::read);
   }
 
   public CompletableFuture<Void> synchronizeCache() {

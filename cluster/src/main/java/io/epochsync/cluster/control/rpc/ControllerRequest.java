@@ -63,9 +63,7 @@ public record ControllerRequest(
     RECORD_CALL,
     /** A {@code HistoryLoss}. */
     @Tag(13)
-    DECLARE_LOSS,
-    @Tag(14)
-    TIMED_HEARTBEAT
+    DECLARE_LOSS
   }
 
   public static ControllerRequest decode(byte[] bytes) {

@@ -298,7 +298,6 @@ public final class ClusterState {
       case HistoryRecord newHistory -> history = newHistory;
       case InconsistencyRecord newInconsistency -> inconsistency = newInconsistency;
       case OriginRecord newOrigin -> origin = newOrigin;
-      case FormerLevelRecord _ -> {}
       case RecentCalls calls -> recentCalls = calls;
       case CursorKeyRing ring -> cursorKeys = ring;
       // Releases 0.2.0 to 0.4.0 recorded these levels, and all their nodes upgrade at once too.

@@ -20,7 +20,7 @@ public sealed interface StateRecord
         OriginRecord,
         InconsistencyRecord,
         SupportedLevelsRecord,
-        HostsRecord, FormerLevelRecord {
+        HostsRecord {
   /** The ordinals are part of the format, so new types go last. */
   enum Type {
     @Tag(0)
@@ -46,7 +46,7 @@ public sealed interface StateRecord
     @Tag(10)
     SUPPORTED_LEVELS,
     @Tag(11)
-    HOSTS, @Tag(12) FORMER_LEVEL
+    HOSTS
   }
 
   Type getType();
@@ -72,7 +72,6 @@ public sealed interface StateRecord
       case TEAM -> TeamRecord.readContent(reader);
       case CURSOR_KEYS -> CursorKeyRing.readContent(reader);
       case SUPPORTED_LEVELS -> SupportedLevelsRecord.readContent(reader);
-      case FORMER_LEVEL -> new FormerLevelRecord(reader.readVarintAsInt());
       case HOSTS -> HostsRecord.readContent(reader);
       case FEATURE_LEVEL -> FeatureLevelRecord.readContent(reader);
     };
