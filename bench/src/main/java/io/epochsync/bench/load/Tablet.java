@@ -69,19 +69,29 @@ final class Tablet {
   }
 
   /**
-   * Lists the teams, pushes {@code queue}, pulls every team, and records the claim to be current.
-   * As in the client libraries, the pushes do not wait for the pulls of any priority patients.
+   * Lists the teams, pulls any priority patients, pushes {@code queue}, pulls every team, and
+   * records the claim to be current.
    */
   SyncClaim synchronize(ConnectionPool pool, List<List<Push>> queue, boolean isCatchUp) {
     long startMicros = context.clock.getMicros();
     List<TeamPull> teamPulls = listPulls(pool);
     long listedMicros = context.clock.getMicros();
-    Runnable push = () -> pushQueue(pool, queue);
+    long priorityMicros = listedMicros;
+    if (isCatchUp && context.workload.priorityPatientsPerTablet() > 0) {
+      List<String> patients = context.plan.getFleet().drawPriorityPatients(plan.tablet());
+      Tasks.runAll(teamPulls, pull -> pull.pullPriorityPatients(pool, patients));
+      priorityMicros = context.clock.getMicros();
+      context.tally.recordValue(Metrics.PRIORITY_STEP, priorityMicros - listedMicros);
+      context.tally.recordValue(Metrics.PRIORITY_CATCH_UP, priorityMicros - startMicros);
+    }
     Tasks.runAll(
-        isCatchUp && context.workload.priorityPatientsPerTablet() > 0
-            ? List.of(push, () -> pullPriorityPatients(pool, teamPulls, startMicros))
-            : List.of(push),
-        Runnable::run);
+        queue,
+        pushes ->
+            pushes.forEach(
+                push -> {
+                  PushCall.sendMeasuredPush(context, pool, push);
+                  context.tally.addCount(Metrics.QUEUED_WRITES, push.writes().size());
+                }));
     long pushedMicros = context.clock.getMicros();
     Tasks.runAll(teamPulls, pull -> pull.pullTeam(pool));
     SyncClaim claim =
@@ -90,7 +100,7 @@ final class Tablet {
     context.recorder.recordClaim(claim);
     if (isCatchUp) {
       context.tally.recordValue(Metrics.LIST_STEP, listedMicros - startMicros);
-      context.tally.recordValue(Metrics.PUSH_STEP, pushedMicros - listedMicros);
+      context.tally.recordValue(Metrics.PUSH_STEP, pushedMicros - priorityMicros);
       context.tally.recordValue(Metrics.PULL_STEP, claim.endMicros() - pushedMicros);
     }
     return claim;
@@ -107,27 +117,6 @@ final class Tablet {
             });
       }
     }
-  }
-
-  private void pushQueue(ConnectionPool pool, List<List<Push>> queue) {
-    Tasks.runAll(
-        queue,
-        pushes ->
-            pushes.forEach(
-                push -> {
-                  PushCall.sendMeasuredPush(context, pool, push);
-                  context.tally.addCount(Metrics.QUEUED_WRITES, push.writes().size());
-                }));
-  }
-
-  private void pullPriorityPatients(
-      ConnectionPool pool, List<TeamPull> teamPulls, long syncStartMicros) {
-    long startMicros = context.clock.getMicros();
-    List<String> patients = context.plan.getFleet().drawPriorityPatients(plan.tablet());
-    Tasks.runAll(teamPulls, pull -> pull.pullPriorityPatients(pool, patients));
-    long endMicros = context.clock.getMicros();
-    context.tally.recordValue(Metrics.PRIORITY_STEP, endMicros - startMicros);
-    context.tally.recordValue(Metrics.PRIORITY_CATCH_UP, endMicros - syncStartMicros);
   }
 
   /** Returns the pulls of the listed teams and of the teams for which the tablet holds a cursor. */
