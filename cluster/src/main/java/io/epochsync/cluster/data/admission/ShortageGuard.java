@@ -44,6 +44,9 @@ public final class ShortageGuard {
   static final long INTERVAL_MILLIS = 500;
   private static final long ANNOUNCEMENT_LIFETIME_MILLIS = 4 * INTERVAL_MILLIS;
 
+  /** A backlog is polled by one announcement and refused by the next, and grows meanwhile. */
+  private static final long BACKLOG_INTERVAL_MILLIS = 50;
+
   /**
    * A backlog is stored in the log, a segment, the feed and the patient's rows, and so is what the
    * node has not flushed yet. It also grows until its refusal is announced.
@@ -76,6 +79,7 @@ public final class ShortageGuard {
   private final Map<Integer, Long> withheldBytesByNode = new HashMap<>();
 
   private boolean hasAnnouncedShortage;
+  private boolean hasAnnouncedFullBacklog;
 
   /** {@code shortage} is null if it has ended. */
   private record Announcement(
@@ -203,10 +207,31 @@ public final class ShortageGuard {
           Shortage shortage = config.shortage().get().orElse(null);
           if (shard.isMain() && (shortage != null || hasAnnouncedShortage)) {
             announceShortage(shortage);
+            scheduleBacklogPoll(INTERVAL_MILLIS / BACKLOG_INTERVAL_MILLIS - 1);
           }
           hasAnnouncedShortage = shortage != null;
           capacities.pollNodes();
           schedule();
+        });
+  }
+
+  /** Announces more often while the disk is full and the backlog can still reach its limit. */
+  private void scheduleBacklogPoll(long remainingCount) {
+    loop.schedule(
+        BACKLOG_INTERVAL_MILLIS,
+        () -> {
+          Shortage shortage = config.shortage().get().orElse(null);
+          if (shortage == null) {
+            return;
+          }
+          if (isSavingSpace()
+              && !hasAnnouncedFullBacklog
+              && config.disk().findSpace().filter(this::fitsBacklog).isPresent()) {
+            announceShortage(shortage);
+          }
+          if (remainingCount > 1) {
+            scheduleBacklogPoll(remainingCount - 1);
+          }
         });
   }
 
@@ -249,7 +274,11 @@ public final class ShortageGuard {
     long backlogBytes = sumBacklogBytes();
     return backlogBytes > 0
         && BACKLOG_SPACE_FACTOR * backlogBytes > getUsableBytes(space)
-        && backlogBytes < space.freeBytes();
+        && fitsBacklog(space);
+  }
+
+  private boolean fitsBacklog(DiskSpace space) {
+    return sumBacklogBytes() < space.freeBytes();
   }
 
   /** Returns whether this node's backlog is known, and fits its log and its store once each. */
@@ -289,13 +318,14 @@ public final class ShortageGuard {
         shortage != null
             && shortage.kind() != Shortage.Kind.MEMORY
             && !host.getLogStatus().isDiskExhausted();
+    hasAnnouncedFullBacklog =
+        canStoreEntries && config.disk().findSpace().filter(this::hasFullBacklog).isPresent();
     byte[] request =
         ANNOUNCEMENT_CODEC.encode(
             new Announcement(
                 shortage,
                 canStoreEntries && !requiringNodes.isEmpty(),
-                canStoreEntries
-                    && config.disk().findSpace().filter(this::hasFullBacklog).isPresent(),
+                hasAnnouncedFullBacklog,
                 canStoreEntries
                     && config.disk().findSpace().filter(this::hasBacklogSpace).isPresent()));
     requiringNodes.retainAll(view.getNodes());
