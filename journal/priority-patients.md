@@ -78,8 +78,8 @@ The full storm takes about 12 CPU ms for each tablet, so the builds alone would 
 | Share builds | They are cached, but a team's tablets rarely draw the same patient, and each write outdates its state. |
 | Do not compress | It would save a third of a build, and cost bytes on the slow links that the feature is for. Not built. |
 | Send the stored image and the later changes | It would save at most half, needs another frame in both clients, and sends more bytes: journals are as large as images. Not built. |
-| Priority pulls in two of the warm-up's four rounds | Built, and `JitWarmUpIT` passed. Not adopted, because it changes the compiled code of every storm, and its effect was not measured. |
-| The generator pushes beside the priority pulls | Both clients do, while the generator's pushes wait, which can overstate the rise. It costs each tablet a second connection. Built, and one checked storm had no violation. Not adopted, because its effect was not measured. |
+| Priority pulls in two of the warm-up's four rounds | Built in `3dfa07c8`, and `JitWarmUpIT` passed. Not adopted, because it changes the compiled code of every storm, and its effect was not measured. |
+| The generator pushes beside the priority pulls | Both clients do, while the generator's pushes wait, which can overstate the rise. It costs each tablet a second connection. Built in `a2740269`, and one checked storm had no violation. Not adopted, because its effect was not measured. |
 
 The comparison of the last two options ran three storms at once, each with warm-up on 10 cores. All six runs exceeded the timeout of 200 s that was set for them, and gave no figure.
 

@@ -42,7 +42,7 @@ A discovery request would also get a reply, but would register an unknown node i
 ## A prototype of level 6
 
 Level 5 is the first that must run beside a later release, and it cannot be changed afterwards. `RollingUpgradeTest` only varies the range that one build advertises.
-A throwaway level 6 therefore met the real level 5 in the case `rolling_upgrade`.
+A throwaway level 6 (`3cc9edcb`, which the next commit removes) therefore met the real level 5 in the case `rolling_upgrade`.
 
 | Change | Written |
 | --- | --- |
