@@ -33,3 +33,7 @@ A required node stops new data of other partitions down to 32 MiB.
 
 **A third regression,** from the fix of those two: a second tester (a model) showed that assignments which add a team passed the full backlog, after which a second failure stopped revokes. Copies for mirrors now wait, and only a new home's is exempt.
 The first attempt kept the exemption of small handoffs, and failed, because the tester's patients compress to under 4 MiB. The case is `added_teams_with_full_follower`.
+
+**The refusal came late under fast writes.** `full_follower_with_large_backlog` failed in one of three concurrent runs of `d4483e64`, and two of five of `2ed416e5`. One announcement polled the backlog and the next refused it,
+so it grew for up to a second: 139 to 266 pushes passed, and the failures had 240 or more. A node that saves space now announces every 50 ms until its backlog is full. Six of six runs then passed, with 110 to 140 pushes in ten of
+their twelve scenarios. The other two had 182 and 203, which is unexplained. A follower that lags before its disk is full has no such limit.
