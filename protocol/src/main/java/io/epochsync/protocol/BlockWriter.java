@@ -1,12 +1,14 @@
 package io.epochsync.protocol;
 
+import java.util.Deque;
+import java.util.concurrent.ConcurrentLinkedDeque;
+
 /**
- * Builds a block from changes in ascending order of offset. Each thread reuses one instance, so it
- * can build only one block at a time.
+ * Builds one block from changes in ascending order of offset. Its buffers take several megabytes
+ * for a span, so all threads share a pool of idle instances. Not thread-safe.
  */
 final class BlockWriter {
-  private static final ThreadLocal<BlockWriter> INSTANCE =
-      ThreadLocal.withInitial(BlockWriter::new);
+  private static final Deque<BlockWriter> IDLE_WRITERS = new ConcurrentLinkedDeque<>();
   private static final ScratchArray SOURCE_COLUMNS = new ScratchArray();
   private static final ScratchArray PAYLOAD = new ScratchArray();
   private static final int MAX_RETAINED_BYTES = 16 << 20;
@@ -15,14 +17,19 @@ final class BlockWriter {
 
   private final BlockContent source = new BlockContent();
   private final ColumnWriter columns = new ColumnWriter();
-  private long chargedBytes;
-  private boolean isDropped;
+
+  /** The share of the {@link ScratchBudget} that this writer has while it is idle. */
+  private long reservedBytes;
 
   private BlockWriter() {}
 
-  /** Returns the calling thread's writer, with no changes. */
+  /** Returns a writer with no changes. One that is not finished or released is garbage. */
   static BlockWriter acquireWriter() {
-    BlockWriter writer = INSTANCE.get();
+    BlockWriter writer = IDLE_WRITERS.pollFirst();
+    if (writer == null) {
+      return new BlockWriter();
+    }
+    ScratchBudget.PROCESS.release(writer.reservedBytes);
     writer.content.clear();
     return writer;
   }
@@ -78,11 +85,10 @@ final class BlockWriter {
       }
     }
     content.addRange(cursor, endChange);
-    releaseLargeBuffers();
     return isModified;
   }
 
-  /** Returns the payload. The content is invalid afterwards. */
+  /** Returns the payload, and releases this writer. */
   byte[] finishBlock() {
     if (content.changeCount > ChangeBlock.MAX_CHANGE_COUNT) {
       throw new IllegalArgumentException(
@@ -106,24 +112,16 @@ final class BlockWriter {
     ByteWriter payload = PAYLOAD.acquireWriter(columns.getMaxRawBytes());
     columns.writeSection(
         payload.writeByte(ChangeBlock.FORMAT_VERSION).writeVarint(content.changeCount));
-    releaseLargeBuffers();
+    releaseWriter();
     return payload.toByteArray();
   }
 
-  /** Makes the thread drop this writer after its current use, unless its buffers fit the budget. */
-  private void releaseLargeBuffers() {
-    long byteCount =
+  /** Ends the caller's use of this writer, and keeps it for reuse if its buffers fit the budget. */
+  void releaseWriter() {
+    reservedBytes =
         content.countRetainedBytes() + source.countRetainedBytes() + columns.countRetainedBytes();
-    if (isDropped || byteCount == chargedBytes) {
-      return;
-    }
-    if (byteCount <= MAX_RETAINED_BYTES
-        && ScratchBudget.PROCESS.tryResize(chargedBytes, byteCount)) {
-      chargedBytes = byteCount;
-    } else {
-      ScratchBudget.PROCESS.tryResize(chargedBytes, 0);
-      isDropped = true;
-      INSTANCE.remove();
+    if (reservedBytes <= MAX_RETAINED_BYTES && ScratchBudget.PROCESS.tryReserve(reservedBytes)) {
+      IDLE_WRITERS.addFirst(this);
     }
   }
 

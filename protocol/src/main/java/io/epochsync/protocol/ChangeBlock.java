@@ -78,7 +78,11 @@ public final class ChangeBlock {
       return payload;
     }
     BlockWriter writer = BlockWriter.acquireWriter();
-    return writer.addBlock(payload, 0, Long.MAX_VALUE, filter) ? writer.finishBlock() : payload;
+    if (writer.addBlock(payload, 0, Long.MAX_VALUE, filter)) {
+      return writer.finishBlock();
+    }
+    writer.releaseWriter();
+    return payload;
   }
 
   /**

@@ -32,7 +32,8 @@ public final class ScratchArray {
     byte[] array = arrays.get();
     if (array.length < minLength) {
       int length = Math.min(MAX_RETAINED_BYTES, 2 * minLength);
-      if (!budget.tryResize(getChargedBytes(array.length), getChargedBytes(length))) {
+      int addedBytes = getChargedBytes(length) - getChargedBytes(array.length);
+      if (addedBytes > 0 && !budget.tryReserveForThread(addedBytes)) {
         return new byte[minLength];
       }
       array = new byte[length];

@@ -29,10 +29,7 @@ final class ThreadResources<T> {
     return cache.get();
   }
 
-  /**
-   * A worker of the common pool loses its thread-local values, and then finds its resource here.
-   */
-  private synchronized T acquireResource() {
+  synchronized void releaseEndedThreads() {
     for (Iterator<Map.Entry<Thread, T>> entries = resourcesByThread.entrySet().iterator();
         entries.hasNext(); ) {
       Map.Entry<Thread, T> entry = entries.next();
@@ -41,6 +38,13 @@ final class ThreadResources<T> {
         entries.remove();
       }
     }
+  }
+
+  /**
+   * A worker of the common pool loses its thread-local values, and then finds its resource here.
+   */
+  private synchronized T acquireResource() {
+    releaseEndedThreads();
     return resourcesByThread.computeIfAbsent(Thread.currentThread(), unused -> factory.get());
   }
 }

@@ -15,6 +15,18 @@ final class ScratchArrayTest {
   }
 
   @Test
+  void shareOfAnEndedThreadIsReused() throws InterruptedException {
+    ScratchArray scratch = new ScratchArray(budget);
+    assertThat(isRetained(new ScratchArray(budget), 100_000)).isTrue();
+    Thread thread = new Thread(() -> scratch.acquireArray(400_000));
+    thread.start();
+    thread.join();
+
+    assertThat(isRetained(scratch, 400_000)).isTrue();
+    assertThat(isRetained(new ScratchArray(budget), 400_000)).isFalse();
+  }
+
+  @Test
   void smallArraysNeedNoBudget() {
     assertThat(isRetained(new ScratchArray(new ScratchBudget(0)), 32 << 10)).isTrue();
   }
