@@ -114,6 +114,7 @@ final class NodeLifecycleIT {
     try (LocalCluster _ = LocalCluster.start(options)) {
       assertThat(admin.readJson("status").path("warnings")).isEmpty();
 
+      assertThat(admin.run("node drain 1 2").errorOutput()).contains("2 active nodes would remain");
       admin.runSuccessfully("node drain 1 --wait");
 
       assertThat(admin.run("status").errorOutput())

@@ -995,34 +995,34 @@ paths:
           content:
             application/json: {schema: {$ref: "#/components/schemas/Cluster"}}
         default: {$ref: "#/components/responses/Problem"}
-  /v1/admin/cluster/nodes/{node}/add:
+  /v1/admin/cluster/nodes/{nodes}/add:
     parameters:
-      - $ref: "#/components/parameters/node"
+      - $ref: "#/components/parameters/nodes"
     post:
       operationId: addNode
-      summary: Make a spare, drained or removed node take replicas
+      summary: Make spare, drained or removed nodes take replicas
       security: [{token: ["admin:cluster"]}]
       parameters: [{$ref: "#/components/parameters/idempotencyKey"}, {$ref: "#/components/parameters/requestExpires"}]
       responses:
         "200": {$ref: "#/components/responses/Done"}
         default: {$ref: "#/components/responses/Problem"}
-  /v1/admin/cluster/nodes/{node}/drain:
+  /v1/admin/cluster/nodes/{nodes}/drain:
     parameters:
-      - $ref: "#/components/parameters/node"
+      - $ref: "#/components/parameters/nodes"
     post:
       operationId: drainNode
-      summary: Start to move every replica off a node
+      summary: Start to move every replica off nodes
       security: [{token: ["admin:cluster"]}]
       parameters: [{$ref: "#/components/parameters/idempotencyKey"}, {$ref: "#/components/parameters/requestExpires"}]
       responses:
         "200": {$ref: "#/components/responses/Done"}
         default: {$ref: "#/components/responses/Problem"}
-  /v1/admin/cluster/nodes/{node}/remove:
+  /v1/admin/cluster/nodes/{nodes}/remove:
     parameters:
-      - $ref: "#/components/parameters/node"
+      - $ref: "#/components/parameters/nodes"
     post:
       operationId: removeNode
-      summary: Start to drain a node and then remove it
+      summary: Start to drain nodes and then remove them
       security: [{token: ["admin:cluster"]}]
       parameters: [{$ref: "#/components/parameters/idempotencyKey"}, {$ref: "#/components/parameters/requestExpires"}]
       responses:
@@ -1196,6 +1196,7 @@ components:
     keyHash: {name: keyHash, in: query, description: The SHA-256 of the text of `encryptionKey`. Another attachment gets 404., schema: {type: string}}
     queuedSeconds: {name: queuedSeconds, in: query, description: "The time since any node first answered `queued`.", schema: {type: integer, minimum: 0, maximum: 999999999}}
     node: {name: node, in: path, required: true, schema: {type: integer, minimum: 0}}
+    nodes: {name: nodes, in: path, required: true, description: Node IDs that are separated by commas. All of them change or none., schema: {type: array, minItems: 1, items: {type: integer, minimum: 0}}}
     idempotencyKey: {name: Idempotency-Key, in: header, description: A repeat with this key gets the original result., schema: {$ref: "#/components/schemas/Id"}}
     requestExpires: {name: Request-Expires, in: header, description: The request does not start after this time., schema: {$ref: "#/components/schemas/Time"}}
     teamFilter: {name: team, in: query, schema: {$ref: "#/components/schemas/Id"}}

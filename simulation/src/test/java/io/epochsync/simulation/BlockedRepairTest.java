@@ -39,10 +39,10 @@ final class BlockedRepairTest {
   @Test
   void movesToAHungDiskAreCancelled() {
     ClusterService service = nodes.get(1).getProcess().getClusterService();
-    scenario.awaitResult(service.drainNode(AdminCall.of("operator"), 4));
+    scenario.awaitResult(service.drainNodes(AdminCall.of("operator"), 4));
     scenario.scheduler.runFor(90_000);
     nodes.get(4).getMachine().getLoop().setJobDurationMicros(Priority.MAINTENANCE, 1_000_000_000);
-    scenario.awaitResult(service.addNode(AdminCall.of("operator"), 4));
+    scenario.awaitResult(service.addNodes(AdminCall.of("operator"), 4));
     nodes.get(0).killProcess();
     scenario.scheduler.runFor(10_000);
     assertThat(readStatus().partitions()).anyMatch(group -> hasReplica(group, 4));
@@ -100,8 +100,8 @@ final class BlockedRepairTest {
   @Test
   void addedNodeTakesReplicasFromANodeThatGetsNoEntries() {
     ClusterService service = nodes.get(1).getProcess().getClusterService();
-    scenario.awaitResult(service.drainNode(AdminCall.of("operator"), 0));
-    scenario.awaitResult(service.drainNode(AdminCall.of("operator"), 3));
+    scenario.awaitResult(service.drainNodes(AdminCall.of("operator"), 0));
+    scenario.awaitResult(service.drainNodes(AdminCall.of("operator"), 3));
     scenario.scheduler.runFor(90_000);
     assertThat(readStatus().nodes().get(4).replicaCount()).isEqualTo(24);
     nodes.get(4).getMachine().getDisk().limitFreeBytes(1_024);
@@ -109,7 +109,7 @@ final class BlockedRepairTest {
     scenario.importPatient("p1", "north");
     scenario.scheduler.runFor(10_000);
 
-    scenario.awaitResult(service.addNode(AdminCall.of("operator"), 0));
+    scenario.awaitResult(service.addNodes(AdminCall.of("operator"), 0));
     scenario.scheduler.runFor(90_000);
 
     assertThat(readStatus().nodes().get(0).replicaCount()).isGreaterThanOrEqualTo(12);

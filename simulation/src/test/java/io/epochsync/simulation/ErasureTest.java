@@ -63,12 +63,12 @@ final class ErasureTest {
     fixture.cluster.getNetwork().isolateMachines(List.of(node.getMachine()));
     fixture.scheduler.runFor(3_000);
     fixture.callNode(
-        process -> process.getClusterService().removeNode(AdminCall.of("admin"), node.getId()));
+        process -> process.getClusterService().removeNodes(AdminCall.of("admin"), node.getId()));
     fixture.scheduler.runFor(15_000);
     fixture.callAdminService(service -> service.startErasureSweep(AdminCall.of("admin")));
     fixture.awaitErasure(purge, SWEEP_TIMEOUT_MILLIS);
     fixture.callNode(
-        process -> process.getClusterService().addNode(AdminCall.of("admin"), node.getId()));
+        process -> process.getClusterService().addNodes(AdminCall.of("admin"), node.getId()));
     fixture.scheduler.runFor(120_000);
 
     assertThat(scanNode(node)).contains("chart");
@@ -168,7 +168,7 @@ final class ErasureTest {
     assertThat(fixture.readStatus(purge).pendingReplicas()).containsExactly(stopped.getId());
 
     fixture.callNode(
-        node -> node.getClusterService().removeNode(AdminCall.of("admin"), stopped.getId()));
+        node -> node.getClusterService().removeNodes(AdminCall.of("admin"), stopped.getId()));
     fixture.awaitErasure(purge, SWEEP_TIMEOUT_MILLIS);
 
     assertThat(fixture.findMarkers()).contains("chart");
@@ -187,14 +187,14 @@ final class ErasureTest {
     fixture.scheduler.runFor(10_000);
     String purge = fixture.createAndPurgePatient();
     fixture.callNode(
-        process -> process.getClusterService().removeNode(AdminCall.of("admin"), node.getId()));
+        process -> process.getClusterService().removeNodes(AdminCall.of("admin"), node.getId()));
     fixture.scheduler.runFor(15_000);
     fixture.callAdminService(service -> service.startErasureSweep(AdminCall.of("admin")));
     fixture.awaitErasure(purge, SWEEP_TIMEOUT_MILLIS);
     assertThat(scanNode(node)).contains("chart");
 
     fixture.callNode(
-        process -> process.getClusterService().addNode(AdminCall.of("admin"), node.getId()));
+        process -> process.getClusterService().addNodes(AdminCall.of("admin"), node.getId()));
     fixture.scheduler.runFor(5_000);
     fixture.awaitErasure(purge, SWEEP_TIMEOUT_MILLIS);
 
@@ -347,7 +347,7 @@ final class ErasureTest {
   void nodeThatGainsAReplicaAfterItsReportErasesAgain() {
     Fixture fixture = new Fixture(FOUR_NODES);
     List<SimulatedNode> slowNodes = fixture.cluster.getNodes().subList(0, 3);
-    fixture.callNode(node -> node.getClusterService().drainNode(AdminCall.of("admin"), 3));
+    fixture.callNode(node -> node.getClusterService().drainNodes(AdminCall.of("admin"), 3));
     fixture.scheduler.runFor(60_000);
 
     String purge = fixture.createAndPurgePatient();
@@ -356,7 +356,7 @@ final class ErasureTest {
     fixture.scheduler.runFor(2_000);
     assertThat(fixture.readStatus(purge).pendingReplicas()).containsExactly(0, 1, 2);
 
-    fixture.callNode(node -> node.getClusterService().addNode(AdminCall.of("admin"), 3));
+    fixture.callNode(node -> node.getClusterService().addNodes(AdminCall.of("admin"), 3));
     SimulatedNode added = fixture.cluster.getNodes().getLast();
     fixture.scheduler.runUntil(
         "node 3 receives the purged data", 30_000, () -> !scanNode(added).isEmpty());

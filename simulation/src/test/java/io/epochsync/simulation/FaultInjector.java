@@ -212,10 +212,10 @@ public final class FaultInjector {
         yield () -> node.setClockError(0);
       }
       case DRAIN ->
-          evacuateNode(node, (service, id) -> service.drainNode(AdminCall.of("admin"), id));
+          evacuateNode(node, (service, id) -> service.drainNodes(AdminCall.of("admin"), id));
       case NODE_REMOVAL -> {
         node.recordRemoval();
-        yield evacuateNode(node, (service, id) -> service.removeNode(AdminCall.of("admin"), id));
+        yield evacuateNode(node, (service, id) -> service.removeNodes(AdminCall.of("admin"), id));
       }
       case KEY_ROTATION -> {
         callClusterService(service -> service.rotateCursorKey(AdminCall.of("admin")));
@@ -339,7 +339,7 @@ public final class FaultInjector {
       SimulatedNode node, BiFunction<ClusterService, Integer, CompletableFuture<Boolean>> call) {
     callClusterService(service -> call.apply(service, node.getId()));
     return () ->
-        callClusterService(service -> service.addNode(AdminCall.of("admin"), node.getId()));
+        callClusterService(service -> service.addNodes(AdminCall.of("admin"), node.getId()));
   }
 
   /** Makes one attempt. The cluster may refuse it, for example to drain a node that it needs. */

@@ -138,7 +138,8 @@ final class PartialSweepTest {
     scenario.awaitResult(
         scenario.cluster.callNode(
             scenario.leader,
-            process -> process.getClusterService().drainNode(AdminCall.of("admin"), node.getId())));
+            process ->
+                process.getClusterService().drainNodes(AdminCall.of("admin"), node.getId())));
     scenario.scheduler.runFor(20_000);
   }
 

@@ -201,7 +201,8 @@ final class Simulator {
             if (node.mode() == ClusterStatus.NodeMode.REMOVED) {
               callCluster(
                   "add node " + node.id(),
-                  process -> process.getClusterService().addNode(AdminCall.of("admin"), node.id()));
+                  process ->
+                      process.getClusterService().addNodes(AdminCall.of("admin"), node.id()));
             }
           }
           return status.isSettled() && cluster.getNodes().stream().allMatch(SimulatedNode::isReady);

@@ -71,7 +71,7 @@ final class SlowDiskTest {
         scenario.administrator.repeatCall(
             "drain",
             process ->
-                process.getClusterService().drainNode(AdminCall.of("operator"), leader.getId()),
+                process.getClusterService().drainNodes(AdminCall.of("operator"), leader.getId()),
             _ -> {}));
 
     scenario.scheduler.runFor(180_000);

@@ -27,20 +27,23 @@ final class NodeCommands extends AdminSubcommand {
               "majority_lost",
               "LOSE every acknowledged write that only lost and empty nodes had."));
 
-  /** The node that a command changes, and whether it waits. */
+  /** The nodes that a command changes together. */
   static final class Target {
-    @Parameters(index = "0", paramLabel = "NODE", description = "Node ID.")
-    int node;
+    @Parameters(arity = "1..*", paramLabel = "NODE", description = "Node IDs.")
+    List<Integer> nodes = List.of();
+  }
 
+  /** Whether a command waits for the moves that it causes. */
+  static final class Wait {
     @Option(names = "--wait", description = "Show progress until all replicas have moved.")
     boolean waitsForMoves;
   }
 
   @Command(
       name = "add",
-      description = "Activate a spare, cancel a drain, or let a removed node join again.")
-  void addNode(@Mixin Target target) throws IOException {
-    changeNode(target, "add", Map.of());
+      description = "Activate spares, cancel drains, or let removed nodes join again.")
+  void addNodes(@Mixin Target target, @Mixin Wait wait) throws IOException {
+    changeNodes(target.nodes, wait, "add", Map.of());
   }
 
   @Command(
@@ -69,28 +72,27 @@ final class NodeCommands extends AdminSubcommand {
     List<List<Integer>> batches = StopCheck.planBatches(getClient().send("GET", "/cluster"));
     ObjectNode text = Json.MAPPER.createObjectNode();
     for (List<Integer> batch : batches) {
-      text.put(
-          "batch " + (text.size() + 1),
-          batch.stream().map(String::valueOf).collect(Collectors.joining(" ")));
+      text.put("batch " + (text.size() + 1), joinNodes(batch, " "));
     }
     getOutput().printDocument(Json.MAPPER.valueToTree(Map.of("batches", batches)), text);
   }
 
-  @Command(name = "drain", description = "Move all replicas off a node, which stays a member.")
-  void drainNode(@Mixin Target target) throws IOException {
-    changeNode(target, "drain", Map.of());
+  @Command(name = "drain", description = "Move all replicas off nodes, which stay members.")
+  void drainNodes(@Mixin Target target, @Mixin Wait wait) throws IOException {
+    changeNodes(target.nodes, wait, "drain", Map.of());
   }
 
   @Command(
       name = "remove",
-      description = "Move all replicas off a node, running or not, and remove it.")
-  void removeNode(@Mixin Target target) throws IOException {
-    changeNode(target, "remove", Map.of());
+      description = "Move all replicas off nodes, running or not, and remove them.")
+  void removeNodes(@Mixin Target target, @Mixin Wait wait) throws IOException {
+    changeNodes(target.nodes, wait, "remove", Map.of());
   }
 
   @Command(name = "replace", description = "Activate another node and remove this one.")
   void replaceNode(
-      @Mixin Target target,
+      @Parameters(paramLabel = "NODE", description = "Node ID.") int node,
+      @Mixin Wait wait,
       @Option(
               names = "--with",
               required = true,
@@ -98,7 +100,7 @@ final class NodeCommands extends AdminSubcommand {
               description = "A node that has joined the cluster.")
           int replacement)
       throws IOException {
-    changeNode(target, "replace", Map.of("replacement", replacement));
+    changeNodes(List.of(node), wait, "replace", Map.of("replacement", replacement));
   }
 
   @Command(
@@ -145,40 +147,42 @@ final class NodeCommands extends AdminSubcommand {
                 + ", which cannot be undone.");
   }
 
-  private void changeNode(Target target, String action, Map<String, Integer> body)
+  private void changeNodes(List<Integer> nodes, Wait wait, String action, Map<String, Integer> body)
       throws IOException {
     JsonNode response =
-        getClient().send("POST", "/cluster/nodes/" + target.node + "/" + action, body);
-    if (target.waitsForMoves) {
+        getClient().send("POST", "/cluster/nodes/" + joinNodes(nodes, ",") + "/" + action, body);
+    if (wait.waitsForMoves) {
       printWarnings(
           pollUntil(
               "/cluster",
               status -> status.path("isSettled").asBoolean(),
-              status -> describeProgress(status, target.node)));
+              status -> describeProgress(status, nodes)));
     }
     getOutput()
         .printResult(
             response,
             "Request to "
                 + action
-                + " node "
-                + target.node
-                + (target.waitsForMoves
+                + (nodes.size() == 1 ? " node " : " nodes ")
+                + joinNodes(nodes, ", ")
+                + (wait.waitsForMoves
                     ? " is complete."
                     : " is accepted. `epochsync admin status` shows its progress."));
   }
 
-  private static String describeProgress(JsonNode status, int node) {
+  private static String joinNodes(List<Integer> nodes, String separator) {
+    return nodes.stream().map(String::valueOf).collect(Collectors.joining(separator));
+  }
+
+  private static String describeProgress(JsonNode status, List<Integer> nodes) {
     int replicaCount =
         status
             .path("nodes")
             .valueStream()
-            .filter(entry -> entry.path("id").asInt() == node)
+            .filter(entry -> nodes.contains(entry.path("id").asInt()))
             .mapToInt(entry -> entry.path("replicaCount").asInt())
             .sum();
-    return "Node "
-        + node
-        + " has "
+    return (nodes.size() == 1 ? "Node %s has " : "Nodes %s have ").formatted(joinNodes(nodes, ", "))
         + replicaCount
         + " replicas; "
         + Collections.frequency(status.findValuesAsText("role"), "learner")

@@ -42,16 +42,18 @@ public interface ClusterService {
   CompletableFuture<ClusterManifest> advanceRestore(ClusterManifest.Step step);
 
   /**
-   * Makes {@code node} take its share of replicas. A new node joins by itself when it starts, so
+   * Makes {@code nodes} take their share of replicas. A new node joins by itself when it starts, so
    * this call activates a spare, cancels a drain, or lets a removed node join again.
    */
-  CompletableFuture<Boolean> addNode(AdminCall call, int node);
+  CompletableFuture<Boolean> addNodes(AdminCall call, int... nodes);
 
-  /** Moves every replica off {@code node}, which stays in the cluster and forwards requests. */
-  CompletableFuture<Boolean> drainNode(AdminCall call, int node);
+  /** Moves every replica off {@code nodes}, which stay in the cluster and forward requests. */
+  CompletableFuture<Boolean> drainNodes(AdminCall call, int... nodes);
 
-  /** Moves every replica off {@code node}, running or not, and then removes it from the cluster. */
-  CompletableFuture<Boolean> removeNode(AdminCall call, int node);
+  /**
+   * Moves every replica off {@code nodes}, running or not, and then removes them from the cluster.
+   */
+  CompletableFuture<Boolean> removeNodes(AdminCall call, int... nodes);
 
   /** Activates {@code replacementNode}, which must have joined, and removes {@code node}. */
   CompletableFuture<Boolean> replaceNode(AdminCall call, int node, int replacementNode);

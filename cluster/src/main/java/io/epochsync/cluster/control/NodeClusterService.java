@@ -28,6 +28,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Carries operators' calls from any thread to the event loop, and from there to the controller. */
@@ -84,18 +86,18 @@ record NodeClusterService(
   }
 
   @Override
-  public CompletableFuture<Boolean> addNode(AdminCall call, int node) {
-    return changeModes(call, Map.of(node, NodeMode.ACTIVE));
+  public CompletableFuture<Boolean> addNodes(AdminCall call, int... nodes) {
+    return changeModes(call, assignMode(nodes, NodeMode.ACTIVE));
   }
 
   @Override
-  public CompletableFuture<Boolean> drainNode(AdminCall call, int node) {
-    return changeModes(call, Map.of(node, NodeMode.DRAINING));
+  public CompletableFuture<Boolean> drainNodes(AdminCall call, int... nodes) {
+    return changeModes(call, assignMode(nodes, NodeMode.DRAINING));
   }
 
   @Override
-  public CompletableFuture<Boolean> removeNode(AdminCall call, int node) {
-    return changeModes(call, Map.of(node, NodeMode.REMOVING));
+  public CompletableFuture<Boolean> removeNodes(AdminCall call, int... nodes) {
+    return changeModes(call, assignMode(nodes, NodeMode.REMOVING));
   }
 
   @Override
@@ -204,6 +206,13 @@ record NodeClusterService(
     return controller
         .recordCall(call, isNew)
         .handle((result, failure) -> failure == null ? result.isChanged() : isNew);
+  }
+
+  private static Map<Integer, NodeMode> assignMode(int[] nodes, NodeMode mode) {
+    return IntStream.of(nodes)
+        .boxed()
+        .distinct()
+        .collect(Collectors.toMap(node -> node, _ -> mode));
   }
 
   private CompletableFuture<Boolean> changeModes(AdminCall call, Map<Integer, NodeMode> modes) {

@@ -130,7 +130,7 @@ class ControllerTest {
     TestCluster cluster = TestCluster.createRunning(3, 1);
     ClusterService service = cluster.getService();
     assertRefusal(
-        cluster.awaitFailure(service.drainNode(AdminCall.of("admin"), 1)),
+        cluster.awaitFailure(service.drainNodes(AdminCall.of("admin"), 1)),
         ErrorCode.CONFLICT,
         "2 active nodes would remain");
     assertRefusal(
@@ -146,7 +146,7 @@ class ControllerTest {
         ErrorCode.INVALID_REQUEST,
         "cannot replace itself");
     assertRefusal(
-        cluster.awaitFailure(service.removeNode(AdminCall.of("admin"), -1)),
+        cluster.awaitFailure(service.removeNodes(AdminCall.of("admin"), -1)),
         ErrorCode.INVALID_REQUEST,
         "must not be negative");
     assertThat(cluster.getStatus().nodes())
@@ -161,35 +161,35 @@ class ControllerTest {
     AdminCall drain = new AdminCall("admin", "key", 1, AdminCall.NO_EXPIRY, () -> false);
     AdminCall otherRequest = new AdminCall("admin", "key", 2, AdminCall.NO_EXPIRY, () -> false);
     AdminCall expired = new AdminCall("admin", null, 0, 0, () -> false);
-    assertThat(cluster.awaitResult(service.drainNode(drain, 3))).isTrue();
-    assertThat(cluster.awaitResult(service.addNode(AdminCall.of("admin"), 3))).isTrue();
+    assertThat(cluster.awaitResult(service.drainNodes(drain, 3))).isTrue();
+    assertThat(cluster.awaitResult(service.addNodes(AdminCall.of("admin"), 3))).isTrue();
 
-    assertThat(cluster.awaitResult(service.drainNode(drain, 3))).isTrue();
+    assertThat(cluster.awaitResult(service.drainNodes(drain, 3))).isTrue();
     assertRefusal(
-        cluster.awaitFailure(service.removeNode(otherRequest, 3)), ErrorCode.KEY_REUSED, "key");
+        cluster.awaitFailure(service.removeNodes(otherRequest, 3)), ErrorCode.KEY_REUSED, "key");
     assertRefusal(
-        cluster.awaitFailure(service.drainNode(expired, 3)),
+        cluster.awaitFailure(service.drainNodes(expired, 3)),
         ErrorCode.UNAVAILABLE,
         "Request-Expires");
-    assertThat(cluster.awaitResult(service.addNode(AdminCall.of("admin"), 3))).isFalse();
+    assertThat(cluster.awaitResult(service.addNodes(AdminCall.of("admin"), 3))).isFalse();
   }
 
   @Test
   void callsAboveTheLimitAreRefusedUntilKeysExpireAndDropNoKey() {
     TestCluster cluster = TestCluster.createRunning(4, 1);
     ClusterService service = cluster.getService();
-    cluster.awaitResult(service.drainNode(createKeyedCall("drain"), 3));
+    cluster.awaitResult(service.drainNodes(createKeyedCall("drain"), 3));
     for (int index = 1; index < 1_024; index++) {
-      cluster.awaitResult(service.addNode(createKeyedCall("add" + index), 3));
+      cluster.awaitResult(service.addNodes(createKeyedCall("add" + index), 3));
     }
 
-    assertThat(cluster.awaitResult(service.drainNode(createKeyedCall("drain"), 3))).isTrue();
+    assertThat(cluster.awaitResult(service.drainNodes(createKeyedCall("drain"), 3))).isTrue();
     assertThat(cluster.getStatus().nodes())
         .extracting(ClusterStatus.Node::mode)
         .containsOnly(ClusterStatus.NodeMode.ACTIVE);
     AdminCall excess = createKeyedCall("excess");
     assertRefusal(
-        cluster.awaitFailure(service.drainNode(excess, 3)),
+        cluster.awaitFailure(service.drainNodes(excess, 3)),
         ErrorCode.OVERLOADED,
         "1024 cluster calls");
     assertRefusal(
@@ -201,7 +201,7 @@ class ControllerTest {
     assertThat(cluster.awaitResult(service.openCluster(createKeyedCall("open")))).isTrue();
 
     cluster.runFor(16 * 60_000);
-    assertThat(cluster.awaitResult(service.drainNode(excess, 3))).isTrue();
+    assertThat(cluster.awaitResult(service.drainNodes(excess, 3))).isTrue();
   }
 
   private static AdminCall createKeyedCall(String key) {

@@ -43,11 +43,11 @@ class LossDeclarationTest {
     lost.getMachine().setHaltHandler(haltCauses::add);
     restartNodes(lost);
     assertThat(haltCauses.getFirst()).hasMessageContaining("node 2 was declared lost");
-    assertRefusal(getService().addNode(CALL, 2), "was declared lost");
+    assertRefusal(getService().addNodes(CALL, 2), "was declared lost");
 
     cluster.startNewNode(false);
     cluster.waitForStatus(status -> status.nodes().size() == 4);
-    cluster.awaitResult(getService().removeNode(CALL, 2));
+    cluster.awaitResult(getService().removeNodes(CALL, 2));
     cluster.assertFullyReplicated();
   }
 

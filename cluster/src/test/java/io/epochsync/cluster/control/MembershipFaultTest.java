@@ -49,10 +49,11 @@ class MembershipFaultTest {
         cluster.getNodes().stream().filter(TestNode::isReady).findFirst().map(TestNode::getService);
     switch (random.nextInt(12)) {
       case 0, 1 ->
-          service.ifPresent(target -> target.drainNode(AdminCall.of("admin"), node.getId()));
-      case 2 -> service.ifPresent(target -> target.removeNode(AdminCall.of("admin"), node.getId()));
+          service.ifPresent(target -> target.drainNodes(AdminCall.of("admin"), node.getId()));
+      case 2 ->
+          service.ifPresent(target -> target.removeNodes(AdminCall.of("admin"), node.getId()));
       case 3, 4, 5 ->
-          service.ifPresent(target -> target.addNode(AdminCall.of("admin"), node.getId()));
+          service.ifPresent(target -> target.addNodes(AdminCall.of("admin"), node.getId()));
       case 6, 7 -> killIfRunning(node);
       case 8 -> cluster.getNetwork().isolateMachines(List.of(node.getMachine()));
       case 9 -> loseDisk(cluster.getNode(0), random.nextBoolean() ? oldDisk : null);

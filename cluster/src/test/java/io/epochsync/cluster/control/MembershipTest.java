@@ -78,7 +78,7 @@ class MembershipTest {
         .forEach(partition -> node.getReplica(partition).makeDurable());
     cluster.startNewNode(false);
     cluster.waitUntilSettled();
-    cluster.awaitResult(cluster.getService().drainNode(AdminCall.of("admin"), 0));
+    cluster.awaitResult(cluster.getService().drainNodes(AdminCall.of("admin"), 0));
 
     assertThat(cluster.assertFullyReplicated().controller().replicas())
         .extracting(ClusterStatus.Replica::node)
@@ -88,13 +88,34 @@ class MembershipTest {
   }
 
   @Test
+  void batchOfNodesIsDrainedWholeOrNotAtAll() {
+    cluster.startNewNode(false);
+    cluster.startNewNode(false);
+    cluster.waitForStatus(status -> status.nodes().size() == 5 && status.isSettled());
+    AdminCall call = AdminCall.of("admin");
+
+    assertThat(cluster.awaitFailure(cluster.getService().drainNodes(call, 0, 1, 2)))
+        .hasMessageContaining("2 active nodes would remain");
+    assertThat(cluster.assertFullyReplicated().nodes()).allMatch(node -> node.replicaCount() > 0);
+
+    cluster.awaitResult(cluster.getService().drainNodes(call, 0, 1));
+    ClusterStatus status = cluster.assertFullyReplicated();
+    assertThat(status.nodes())
+        .extracting(Node::replicaCount)
+        .containsExactly(0, 0, PARTITION_COUNT, PARTITION_COUNT, PARTITION_COUNT);
+    assertThat(status.controller().replicas())
+        .extracting(ClusterStatus.Replica::node)
+        .containsExactlyInAnyOrder(2, 3, 4);
+  }
+
+  @Test
   void statusWarnsWhenADrainLeavesTwoReplicasInOneZone() {
     cluster.addNode(3, "zone-1", false).startProcess(false);
     cluster.addNode(4, "zone-2", false).startProcess(false);
     cluster.waitForStatus(status -> status.nodes().size() == 5 && status.isSettled());
     assertThat(cluster.assertFullyReplicated().warnings()).isEmpty();
 
-    cluster.awaitResult(cluster.getService().drainNode(AdminCall.of("admin"), 4));
+    cluster.awaitResult(cluster.getService().drainNodes(AdminCall.of("admin"), 4));
 
     ClusterStatus status = cluster.assertFullyReplicated();
     assertThat(status.warnings())

@@ -34,9 +34,9 @@ class RecoveryTest {
     TestNode.DiskCopy oldDisk = node.copyDisk();
     cluster.startNewNode(false);
     cluster.waitUntilSettled();
-    cluster.awaitResult(cluster.getService().drainNode(AdminCall.of("admin"), 1));
+    cluster.awaitResult(cluster.getService().drainNodes(AdminCall.of("admin"), 1));
     cluster.waitUntilSettled();
-    cluster.awaitResult(cluster.getService().addNode(AdminCall.of("admin"), 1));
+    cluster.awaitResult(cluster.getService().addNodes(AdminCall.of("admin"), 1));
     cluster.waitUntilSettled();
 
     node.killProcess();
@@ -52,7 +52,7 @@ class RecoveryTest {
     cluster.waitUntilSettled();
     cluster.stopNode(node);
     node.getMachine().getDisk().wipe();
-    cluster.awaitResult(cluster.getService().drainNode(AdminCall.of("admin"), 1));
+    cluster.awaitResult(cluster.getService().drainNodes(AdminCall.of("admin"), 1));
     cluster.waitForStatus(status -> status.nodes().get(1).replicaCount() == 0);
     assertThat(IntStream.range(0, 6)).anyMatch(node::hasStoredState);
 

@@ -13,6 +13,7 @@ import io.epochsync.server.http.Response;
 import io.epochsync.server.http.Route;
 import io.epochsync.server.json.Documents;
 import io.epochsync.server.json.Parameters;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -24,7 +25,7 @@ final class ClusterRoutes {
   private final Services.OperatorCheck operatorCheck;
 
   private interface NodeCall {
-    CompletableFuture<Boolean> changeNode(ClusterService cluster, AdminCall call, int node);
+    CompletableFuture<Boolean> changeNodes(ClusterService cluster, AdminCall call, int... nodes);
   }
 
   ClusterRoutes(
@@ -43,9 +44,9 @@ final class ClusterRoutes {
             _ -> service.get().getStatus().thenApply(Response::createDocument),
             Permission.CLUSTER,
             Permission.READ),
-        createNodeRoute("add", ClusterService::addNode),
-        createNodeRoute("drain", ClusterService::drainNode),
-        createNodeRoute("remove", ClusterService::removeNode),
+        createNodeRoute("add", ClusterService::addNodes),
+        createNodeRoute("drain", ClusterService::drainNodes),
+        createNodeRoute("remove", ClusterService::removeNodes),
         Route.create(
             "POST /v1/admin/cluster/nodes/{node}/replace", this::replaceNode, Permission.CLUSTER),
         Route.create(
@@ -67,10 +68,14 @@ final class ClusterRoutes {
 
   private Route createNodeRoute(String action, NodeCall call) {
     return Route.create(
-        "POST /v1/admin/cluster/nodes/{node}/" + action,
+        "POST /v1/admin/cluster/nodes/{nodes}/" + action,
         request -> {
           request.parseBody();
-          return call.changeNode(service.get(), request.getCall(), getNode(request))
+          int[] nodes =
+              Arrays.stream(request.getPathParameter("nodes").split(",", -1))
+                  .mapToInt(ClusterRoutes::parseNode)
+                  .toArray();
+          return call.changeNodes(service.get(), request.getCall(), nodes)
               .thenApply(ClusterRoutes::describeModeChange);
         },
         Permission.CLUSTER);
@@ -156,7 +161,10 @@ final class ClusterRoutes {
   }
 
   private static int getNode(Request request) {
-    String text = request.getPathParameter("node");
+    return parseNode(request.getPathParameter("node"));
+  }
+
+  private static int parseNode(String text) {
     if (!text.matches("[0-9]{1,9}") || Integer.parseInt(text) > MAX_NODE_ID) {
       throw new ApiException(
           ErrorCode.INVALID_REQUEST, "node must be an integer from 0 to " + MAX_NODE_ID);

@@ -87,9 +87,11 @@ public final class Router {
         // Only in a query does a plus sign stand for a space.
         String value = QueryStringDecoder.decodeComponent(path[index].replace("+", "%2B"));
         path[index] =
-            (name.equals("user") || name.equals("device"))
-                ? Parameters.requireIdentity(name, value)
-                : Parameters.requireIdentifier(name, value);
+            switch (name) {
+              case "user", "device" -> Parameters.requireIdentity(name, value);
+              case "nodes" -> value; // A list of integers, which its route parses.
+              default -> Parameters.requireIdentifier(name, value);
+            };
       }
     }
     return Arrays.asList(path);

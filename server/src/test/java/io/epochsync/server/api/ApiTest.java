@@ -311,6 +311,7 @@ class ApiTest {
       POST /v1/admin/truncate | {'before':'yesterday'} | 400 | before must be
       POST /v1/admin/truncate | {'before':'+999999999-01-01T00:00:00Z'} | 400 | before must be
       POST /v1/admin/cluster/nodes/first/drain | {} | 400 | node must be
+      POST /v1/admin/cluster/nodes/1,/drain | {} | 400 | node must be
       GET /v1/admin/held?limit=0 | `` | 400 | limit must be
       GET /v1/admin/held?teams=t | `` | 400 | unknown parameter 'teams'
       GET /v1/admin/held?team=a&team=b | `` | 400 | team twice
