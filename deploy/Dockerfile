@@ -1,4 +1,4 @@
-# The build context is the unpacked archive. See docs/installation.md.
+# The build context is the unpacked archive. See docs/operations/installation.md.
 FROM eclipse-temurin:25-jre
 
 RUN useradd --no-create-home --uid 10001 epochsync \

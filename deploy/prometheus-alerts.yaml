@@ -1,5 +1,5 @@
-# Example alert rules for a scrape job named epochsync. docs/monitoring.md explains the metrics,
-# and docs/operations.md the remedies.
+# Example alert rules for a scrape job named epochsync. docs/reference/monitoring.md explains the metrics,
+# and docs/operations/failures.md the remedies.
 groups:
   - name: epochsync
     rules:
@@ -19,7 +19,7 @@ groups:
         expr: epochsync_diverged_replicas > 0
         labels: {severity: critical}
         annotations:
-          summary: "{{ $value }} replicas on {{ $labels.instance }} differ from their peers. See docs/upgrading.md."
+          summary: "{{ $value }} replicas on {{ $labels.instance }} differ from their peers. See docs/operations/failures.md."
       - alert: EpochsyncReplicasStopped
         expr: epochsync_stopped_replicas > 0
         labels: {severity: critical}

@@ -3,7 +3,7 @@
 ## Problem
 
 A photo of 3 MB did not fit a mutation. Split into records, it delayed an urgent note, reached every colleague, and counted towards the patient's 64 MiB.
-[docs/attachments.md](../docs/attachments.md) has the result.
+[docs/applications/attachments.md](../docs/applications/attachments.md) has the result.
 
 ## Decisions
 

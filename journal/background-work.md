@@ -20,7 +20,7 @@ On the slow server, passes took 2.0 s and filtering 2.6 s in the 5 s after the w
 
 ## Design
 
-`StormDetector` replaces the hold times of checkpoints and merges. [The docs](../docs/resources.md#background-work) have the rules.
+`StormDetector` replaces the hold times of checkpoints and merges. [The docs](../docs/internals/resources.md#background-work) have the rules.
 
 | Decision | Reason |
 | --- | --- |

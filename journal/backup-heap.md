@@ -13,4 +13,4 @@ An independent tester (a model) named it as a lead, and a developer (a model) re
 
 **Not tried.** Dropping the pages of a check and reading them again, and a streaming encoder.
 
-**Test.** None. docs/recovery.md has the figures.
+**Test.** None. docs/operations/recovery.md has the figures.

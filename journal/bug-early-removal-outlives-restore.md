@@ -2,7 +2,7 @@
 
 Found by an independent tester (a model), in both clients. No release had this trigger.
 
-- **How it showed.** The confirmation of a [late page](../docs/api.md#late-pages) removed a patient. A restore lost that reassignment, and nobody repeated it. The patient stayed missing, and its next change showed a partial chart.
+- **How it showed.** The confirmation of a [late page](../docs/reference/api.md#late-pages) removed a patient. A restore lost that reassignment, and nobody repeated it. The patient stayed missing, and its next change showed a partial chart.
 - **Cause.** Such a removal is stored with the older cursor, which is still valid in the restored history.
 - **Fix.** The store records each such patient until a page repeats its removal. If a later pull completes the removals without it, the client resyncs the team, as after a gap. That needs no declaration of the restore. TypeScript keeps the IDs in the team's row. Java keeps an empty partial state, so its `Storage` interface is unchanged. It first wrote that in a second transaction, so a failure between the two brought the bug back, and called no `onGap`. It now uses one transaction, and calls `onGap`.
 - **Gap in the first fix.** An independent tester (a model) found that TypeScript skipped the whole check for a late page whose confirmation had another removal. It now exempts only that removal's patient.

@@ -22,7 +22,7 @@ that did not fit, which filled the disk; the follower now announces whether it f
 of the leader would then need a new kind of recovery.
 
 **What no fix can do.** A follower can miss entries while it is down, or lose its space to another program. A revoke needs the log on a majority of disks, so with a second failure it must be refused.
-That breaks no promise. The text behind L11, in docs/resources.md of 0.3.0, is: "Below 256 MiB of free disk, a node accepts no log entry at all. A node that is not required can reach that level,
+That breaks no promise. The text behind L11, in docs/internals/resources.md of 0.3.0, is: "Below 256 MiB of free disk, a node accepts no log entry at all. A node that is not required can reach that level,
 and then counts as down: if a second replica fails, their partition also stops revokes." D5 says that "a replica without a majority refuses writes and pulls".
 
 **Tests.** `DiskFaultTest.followerThatIsLowOnSpaceUsesItsReserveOnlyForAMajority` and `followerThatIsLowOnSpaceGetsItsMissedEntriesBeforeTheirErasure`,

@@ -3,7 +3,7 @@
 Found by a developer (a model), from a cost that [an earlier fix](bug-gaps-of-late-pages.md) had recorded. No release had it.
 
 - **How it showed.** A tablet had 100 teams with 1 MB each. A proxy delayed each page by 1.6 s, and answered pulls without a token with 503. The client ran out of its heap of 96 MiB. Without the 503, the same sync succeeded.
-- **Cause.** A team kept its [late page](../docs/api.md#late-pages) after a failed confirmation, and gave its connection to the next team, which downloaded another.
+- **Cause.** A team kept its [late page](../docs/reference/api.md#late-pages) after a failed confirmation, and gave its connection to the next team, which downloaded another.
 - **Fix.** Only the 8 newest late pages without an open request are kept. The newest include those whose confirmation the end of a sync has cancelled.
 - **Cost.** A discarded page is downloaded again.
 - **Test.** `ManyTeamsTest.keepsOnlyTheNewestLatePagesWhoseConfirmationFailed`

@@ -9,6 +9,6 @@ An independent tester (a model) showed it by making the store's writes fail with
   the purge was still `fenced` 40 s after the error had ended. `RocksStoreTest.blocksWhileTheDiskIsFullAndThenLosesNothing` failed too, so it was undone.
 - **What remains.** The Java API of RocksDB 11.8.1 has no `Resume`. The store has no write-ahead log, so reopening it drops the memtables, and each replica must replay its Raft log, as in a restart.
   Counting the quota in the free space with `quotactl` would make it an ordinary shortage. That was not tried.
-- **Promise.** docs/resources.md defines a shortage by the free space, which a quota leaves unchanged, so a developer (a model) first judged it a failed disk. It counts under L11, because the log treats the same error as a full disk.
+- **Promise.** docs/internals/resources.md defines a shortage by the free space, which a quota leaves unchanged, so a developer (a model) first judged it a failed disk. It counts under L11, because the log treats the same error as a full disk.
   After a restart without the error, the node had its acknowledged write, erased the purge and applied a new write.
 - **Test.** `cases/operations/quota_halts_node`, which is expected to fail. It injects the error, and uses no real quota.

@@ -1,6 +1,6 @@
 # An undeclared rollback serves purged data (open)
 
-A developer (a model) found it in docs/upgrading.md, which said only to restore the copies of the data directories. Release 0.3.0 has the same text.
+A developer (a model) found it in docs/operations/upgrading.md, which said only to restore the copies of the data directories. Release 0.3.0 has the same text.
 
 **Cause.** That is an undeclared restore, which 0.3.0 does not detect before it serves. After an upgrade, a purge and such a rollback, a pull had the purged text.
 

@@ -7,7 +7,7 @@ mean backlog of 2.7 MB. Numbers assigned before commit let a slow commit land be
 
 ## Choice
 
-Separate stamps, each with its own remedy, all assigned when a committed entry is applied. docs/protocol.md has the table.
+Separate stamps, each with its own remedy, all assigned when a committed entry is applied. docs/internals/protocol.md has the table.
 
 ## Gained patients are not feed entries
 

@@ -42,7 +42,7 @@ partitions. `HomeLedgerTest` checks that the single pass erases the same data. N
 | `NodeConfig`, `Leadership` and `Discovery` each named two classes of the server. "Index" meant a log index in `IndexWaiters` and a patient index in `IndexKeeper`. | `ClusterNodeConfig`, `PartitionLeader`, `DiscoveryTransport`, `AppliedIndexWaiters`, `PatientIndexLoader` |
 | Tests had four polling loops, two of them without a deadline of their own. | `core.testing.Conditions` |
 | Cutting a listing, parsing `after`, appending to a list and the error for an unknown patient were repeated. | One function each. |
-| No package stated its job. | A `package-info.java` in each, and a table of concepts in `docs/development.md`. |
+| No package stated its job. | A `package-info.java` in each, and a table of concepts in `docs/internals/development.md`. |
 | Seven hot-path classes had no unit test for their edge cases. | Tests of `AdmissionQueue`, `PageMemory`, `SharedBuilds`, `WriteRoute`, `CopyTable`, `JournalBuffer` and `Operations`. |
 
 No file had more than 500 lines. A search for equal runs of six lines found 232 pairs. Only 9 were identical, and the

@@ -4,7 +4,7 @@
 
 After the fence, a purged value is still in Raft logs, outboxes, feed blocks of current and former teams, old
 versions of rows, snapshot transfers and caches. The status `erased` must mean that all of those are gone, on
-nodes that crash, return and exchange replicas meanwhile. [docs/erasure.md](../docs/erasure.md) has the result.
+nodes that crash, return and exchange replicas meanwhile. [docs/operations/erasure.md](../docs/operations/erasure.md) has the result.
 
 ## One sweep for the whole cluster
 

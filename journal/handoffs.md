@@ -3,7 +3,7 @@
 In 0.1.0, applying a reassignment loaded and encoded the patient on every replica, uncompressed and once for each gaining
 team, into outboxes in memory. Every receiving replica decoded it on its state thread and folded it again. Moving 500
 patients of 4.8 MB, or sharing 60 MiB with 64 teams, exhausted all heaps, again at each replay.
-[The protocol](../docs/protocol.md#handoffs) describes the replacement.
+[The protocol](../docs/internals/protocol.md#handoffs) describes the replacement.
 
 ## Decisions
 

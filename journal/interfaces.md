@@ -3,7 +3,7 @@
 ## Problem
 
 Only the storm had been tuned. `InterfaceBenchmark` times import, first sync, JSON pulls, pushes and batch reassignment
-on four shapes of input; [docs/interfaces.md](../docs/interfaces.md) has the method and the current figures.
+on four shapes of input; [docs/reference/performance.md](../docs/reference/performance.md) has the method and the current figures.
 All figures below are from 5 cores of a busy machine.
 
 ## Changes

@@ -1,6 +1,6 @@
 # Results of earlier releases
 
-[docs/performance.md](../docs/performance.md) and [docs/peers.md](../docs/peers.md) have the figures of 0.3.0.
+[docs/reference/performance.md](../docs/reference/performance.md) and [docs/reference/performance.md](../docs/reference/performance.md) have the figures of 0.3.0.
 [push-cost.md](push-cost.md#the-storm-against-release-010) has the storm of 0.2.0.
 
 ## 0.3.0 against the releases
@@ -73,7 +73,7 @@ These are single runs of 0.2.0 with TLS and 3 replicas, at scale 0.125 unless a 
 | Patients with heaps of 1 GiB | 6 million | 6 million with one small record each: imported in 173 s, then 50,000 writes and 32 checked pulls, in 1.6 GiB |
 | `kill -9` until the node is ready, on 2 cores under live writes | 15 s | 8.5 s |
 | Disk of a server after the storm | 6 GB | **6.6 GB** |
-| Slowest unrelated write in [`epochsync extreme`](../docs/benchmark.md#extreme-shapes) | 250 ms | At most 188 ms in 16 shapes. **`patient_teams` 1,015, `held_count` 539, `held_bytes` 367 and `patient_bytes` 276 ms** |
+| Slowest unrelated write in [`epochsync extreme`](../docs/reference/benchmark.md#extreme-shapes) | 250 ms | At most 188 ms in 16 shapes. **`patient_teams` 1,015, `held_count` 539, `held_bytes` 367 and `patient_bytes` 276 ms** |
 
 ## Other workloads on 0.1.0
 
@@ -122,7 +122,7 @@ access. [The journal](peers.md) has the profiles of the misses.
 
 ## Interfaces of 0.1.0
 
-`InterfaceBenchmark` on 5 cores of a busy machine. [The figures of 0.3.0](../docs/interfaces.md) are from `c3de6833` on 3 cores, so the two are not comparable.
+`InterfaceBenchmark` on 5 cores of a busy machine. [The figures of 0.3.0](../docs/reference/performance.md) are from `c3de6833` on 3 cores, so the two are not comparable.
 
 | Milliseconds: median (worst) | `small` | `team` | `many-patients` | `large-patient` |
 | --- | --- | --- | --- | --- |
@@ -174,7 +174,7 @@ The rolling restart misses its write p99 of 150 ms by far. While the last of thr
 
 ### Method
 
-The servers have 64 partitions, default settings and `-Xms6g -Xmx6g -XX:+AlwaysPreTouch`. The [benchmark](../docs/benchmark.md) runs on 20 other
+The servers have 64 partitions, default settings and `-Xms6g -Xmx6g -XX:+AlwaysPreTouch`. The [benchmark](../docs/reference/benchmark.md) runs on 20 other
 machines with `--set duration_seconds=60`. It loads the data in about 12 minutes. The full-size storm (seed 903) starts a few minutes after the servers have restarted on a
 saved copy. Its build postpones the automatic sweep, for which the disks have no room beside that copy. The quarters are unchanged builds, with seeds 906 and 907.
 

@@ -3,7 +3,7 @@
 ## Problem
 
 Rates on a shared machine vary by a factor of two, so the targets are ratios to PostgreSQL and nginx in the same run.
-[docs/peers.md](../docs/peers.md) has the method and the current figures. Two of the four required figures are missed.
+[docs/reference/performance.md](../docs/reference/performance.md) has the method and the current figures. Two of the four required figures are missed.
 
 ## Steps
 

@@ -130,7 +130,7 @@ the saved commit index, the list of groups or the check of an answer's declarati
 
 ## The model
 
-[replication.md](../docs/replication.md#the-model) has the bounds and state counts. The model found no bug in the guard.
+[replication.md](../docs/internals/replication.md#the-model) has the bounds and state counts. The model found no bug in the guard.
 Spin refutes each of these variants:
 
 | Variant | Bounds | Violated property | States until then |

@@ -3,7 +3,7 @@
 ## Problem
 
 Everything had been tuned over loopback, where a packet costs almost nothing and a commit takes a few milliseconds.
-These runs looked for what separate machines change. [docs/scaling.md](../docs/scaling.md) describes the machines.
+These runs looked for what separate machines change. [docs/reference/performance.md](../docs/reference/performance.md) describes the machines.
 Each row is one run, and builds changed between rows, so a difference is rarely the effect of one change alone.
 
 ## Storms

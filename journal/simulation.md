@@ -182,7 +182,7 @@ a seed took 0.64 to 1.09 CPU-seconds, depending on the machine's other load. The
 
 Seed 5504 on `1387d60b` failed in the checker: a tablet lacked a patient after a sync. A trace showed that the sync had ended, and that
 a stream then removed one of the patient's two teams before the sync's future completed. That team's copy was the newer one, so the client
-hid the patient, as [specified](../docs/protocol.md#resync). The checker permitted this only after the removal of a single patient. It now also
+hid the patient, as [specified](../docs/internals/protocol.md#resync). The checker permitted this only after the removal of a single patient. It now also
 permits it after that of a team, for the patients that this team may have had since the start of the sync.
 
 ## What the seeds reach

@@ -22,7 +22,7 @@ A bundle is a [word block](word-blocks.md), so each client needed only a mapping
 
 ## Design
 
-[The docs](../docs/resources.md#stored-states) have the rules.
+[The docs](../docs/internals/resources.md#stored-states) have the rules.
 
 | Decision | Reason |
 | --- | --- |

@@ -19,7 +19,7 @@ of a store that 0.4.0 had loaded. Under a storm, the same work took about twice 
 ## Design
 
 The records of an image already had the encoding of a `STATE` frame, so the image is the stored frame. Sweeps erase it as before, and no client changes.
-[The docs](../docs/resources.md#stored-states) have the rules.
+[The docs](../docs/internals/resources.md#stored-states) have the rules.
 
 - **A stamp states a fact about the feed:** the copy's changes after a version start at an offset. The read checks the image's version. A stamp that claimed
   what the store holds would be wrong between a fold's capture and its write, and for a handoff that 0.4.0 read in that interval.

@@ -13,7 +13,7 @@ within 1 GB. These virtual cores have no usable L3 cache, so each switch of thre
 A *full* run is the reference storm at scale 0.125 and takes 8 minutes. A *short* run has the same tablets and writes, a sixth of the
 records and an eighth of the backlog, and takes 3. Two ran at a time, each on 6 server and 6 generator cores. Most stopped when 99% of
 the tablets were current, **without the checker**. The machine's speed drifts: three runs of one build and window took 11.1 to 12.2 s, and
-other jobs cost up to 25% more. Only large differences below are evidence. [docs/performance.md](../docs/performance.md) has the checked,
+other jobs cost up to 25% more. Only large differences below are evidence. [docs/reference/performance.md](../docs/reference/performance.md) has the checked,
 alternated figures.
 
 Restoring saved data was tried first and abandoned. A restarted node has a cold JIT and rebuilds its indexes for minutes. Storms that began
@@ -118,7 +118,7 @@ Each row is one full run, and the changes in a row were not measured separately.
 
 ## Left
 
-- The goals of 5 s and 25 ms are missed at 7.2 s and 52 ms. The former is 1.6 times [the roofline](../docs/performance.md#roofline). Live writes have a p99 of
+- The goals of 5 s and 25 ms are missed at 7.2 s and 52 ms. The former is 1.6 times [the roofline](../docs/reference/performance.md#roofline). Live writes have a p99 of
   about 25 ms or more even without a storm.
 - `concentrated-storm` and `hot-teams` miss 10 s with all cores busy; the I/O and state threads each have about a third of the samples. Spilling to idle followers gave 14.8 and
   28.3 s. Spilling by team, with larger slices, gave 12.2 to 13.0 s and 12.4 to 14.5 s. Neither is shown to be a hardware limit: at nginx's cost, their bytes need 2.6 and 3.6 s

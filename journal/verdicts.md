@@ -23,7 +23,7 @@ the list of 0.3.0's promises, and the text in quotation marks is from that list 
 - **J13, other gaps of the fence.** Fixed for a freeze between the lease check and the system call, and for a frozen node on a slow link (the same journal file; `LeaseWatchdogTest`). Impossible for the sender with a packet in the network, a proxy that has acknowledged the page, a machine suspended with both clocks, or unbounded clock rates: the cluster cannot tell those runs from one with a dead reader or holder, in which it must acknowledge (the arguments are in that file). Both client libraries now confirm a page that arrives after its lease (`LatePageTest`, `late-pages.test.js`, `clients_refuse_page_of_frozen_node`), which covers suspended machines and limits the delay of a network or proxy to one lease. Other HTTP clients stay exposed: `frozen_container_completes_page` shows its kind; clock rates and proxies have no case.
 - **J14, `erased` beside an old disk.** Fixed: [bug-old-disk-status.md](bug-old-disk-status.md), [bug-old-disk-at-failover.md](bug-old-disk-at-failover.md) and [bug-old-disk-during-later-sweep.md](bug-old-disk-during-later-sweep.md), each with its test in `ErasureTest`. I11 now checks old disks once the faults have ended. The rest is impossible: before a node with an old disk has answered a check, the cluster's state is the same as with a current disk.
 - **J15, stores of moved replicas on a node without its log.** Fixed: [bug-orphaned-store.md](bug-orphaned-store.md) and `RecoveryTest.nodeThatHasLostItsLogDeletesTheStoresOfMovedReplicas`.
-- **J16, a diverged replica.** Outside the promises. They "assume that nodes fail by stopping, pausing, losing messages, or losing or damaging their disks", and checksums find damage, so replicas with one log differ only through a defect; the text of D12 in docs/upgrading.md says "Field values are not part of it". The simulation compares every replica's values with its model, and now also the directories, held totals and export offsets, and found no such defect ([review-of-checks.md](review-of-checks.md)). The digest is unchanged.
+- **J16, a diverged replica.** Outside the promises. They "assume that nodes fail by stopping, pausing, losing messages, or losing or damaging their disks", and checksums find damage, so replicas with one log differ only through a defect; the text of D12 in docs/operations/upgrading.md says "Field values are not part of it". The simulation compares every replica's values with its model, and now also the directories, held totals and export offsets, and found no such defect ([review-of-checks.md](review-of-checks.md)). The digest is unchanged.
 - **J17, a follower that contradicts its leader.** Outside the promises: it needs the loss of a majority of a partition's disks, and D2 covers "a minority of each partition's disks". Entries that this check misses are now detected if another partition, a cursor or a backup has seen them ([bug-majority-loss-breaks-revokes.md](bug-majority-loss-breaks-revokes.md)). That is Open for snapshots of block devices while the other partition is unreachable, with the expected failure of J6.
 - **J18, `backupsExpireAt` while snapshots fail.** Fixed: [bug-backup-expiry-too-early.md](bug-backup-expiry-too-early.md), which names its tests.
 - **J19, two targets with one path.** Fixed for the reports: [bug-backup-expiry-too-early.md](bug-backup-expiry-too-early.md). A report of 0.3.0 has no ID, so the first upgraded run at its path takes it for its own and drops its overdue backups. No fix can tell whose it is; the other machine corrects that with its first report. `RestoreTest.keepsTheReportsOfTwoTargetsWithOnePathApart` was weakened to accept that. The lag metric is outside the promises: it "shows what a restore would lack", and a restore can use the most recent target.
@@ -34,10 +34,10 @@ the list of 0.3.0's promises, and the text in quotation marks is from that list 
 - **J24, another change is mistaken for a lost write.** Fixed: [bug-reissued-version-hides-lost-write.md](bug-reissued-version-hides-lost-write.md), with the fixtures `version-of-other-device` and `state-lacks-applied-write`, and the case `reissued-version-hides-lost-write`.
 - **J25, purged text on tablets.** Outside the promises: "Browsers never confirm erasure" (the manual's limit of B9), and "A queued write outlives restarts, lost access, and request, token, proxy and storage errors" (K2). A page cannot make IndexedDB erase its files. Each sync asks whether the text of a queued or rejected write was purged, and erases it if so (fixtures `write-to-purged-data` and `purge-of-answered-writes`). Until then `pendingDevices` truthfully lists the store (E9, K10).
 - **J26, files that erasure does not reach.** Outside the promises. E2 is "no file of any node contains the data", and E3 ends that for a node that "is removed"; no process can reach a disk that has left the cluster, a directory that an operator has moved aside, or a target without its `backup run`. R5 gives backups their own report. The hash of an import holds no value.
-- **J27, needless holds after a restore.** Outside the promises: "A restore can lose acknowledged writes, or return them as held" (the manual's limit of B2 and B11). In the cases that docs/restore-rules.md lists, the cluster no longer has the changes that would prove a base, and applying the write could overwrite an unseen value (W7). The held write is durable and can be released. This is from reading; no new run reproduced it.
+- **J27, needless holds after a restore.** Outside the promises: "A restore can lose acknowledged writes, or return them as held" (the manual's limit of B2 and B11). In the cases that docs/operations/restore-disks.md lists, the cluster no longer has the changes that would prove a base, and applying the write could overwrite an unseen value (W7). The held write is durable and can be released. This is from reading; no new run reproduced it.
 - **J28, other needless holds.** Outside the promises: each trigger holds a write durably, and none loses or reverts one. "A forgotten UUIDv7 key is held as `key_expired`" (W3), and "An edit replaces only values its form showed" (K4) requires the hold when the server or a restarted Java client cannot tell what the form showed. The manual of 0.3.0 states all four triggers. This is from reading; no new run reproduced them.
 - **J29, imprecise device reports.** Outside the promises. E9 is "`pendingDevices` lists every store that has not confirmed the removal", so a needless entry is the cautious answer. The warning for an unknown device says that it has never pulled, which is true of one that has only pushed. The rows that 0.1.0 deleted cannot be recovered.
-- **J30, a patient that moves during the export's snapshot.** Outside the promises. X1 and X2 cover changes and sequences, and docs/export.md gives the call that completes a snapshot, which `epochsync export` and `backup run` make. E10 promises "a permanent audit event", and no order between partitions. The order after a clock correction is fixed (T114).
+- **J30, a patient that moves during the export's snapshot.** Outside the promises. X1 and X2 cover changes and sequences, and docs/reference/export.md gives the call that completes a snapshot, which `epochsync export` and `backup run` make. E10 promises "a permanent audit event", and no order between partitions. The order after a clock correction is fixed (T114).
 
 ## Crashes and hangs
 
@@ -47,12 +47,12 @@ the list of 0.3.0's promises, and the text in quotation marks is from that list 
 - **J34, a full follower.** Fixed: new data stops before the entries that a full follower misses exceed its space ([bug-full-follower.md](bug-full-follower.md); `cases/operations/full_follower_with_large_backlog`). Impossible for a follower that lacks the space for entries which committed while it was down.
 - **J35, unlimited discarded writes.** Fixed: held and discarded writes have a common limit, and large ones are in pages that folds do not copy ([bug-unlimited-discarded-writes.md](bug-unlimited-discarded-writes.md); `HeldPageTest`). A load still decodes the keys of all of them, within the limit of J33.
 - **J36, exceeded memory bounds.** Three bounds are fixed, and two are unchanged: idempotency keys are limited by the heap ([bug-idempotency-keys-fill-heap.md](bug-idempotency-keys-fill-heap.md); `CallKeyLimitTest`), and the messages of writes and imports are charged and leave memory with a checkpoint ([bug-shared-patient-crash-loop.md](bug-shared-patient-crash-loop.md); `LargeMessageTest`). A handoff still holds one whole patient and runs alone, as the manual says, which passes at the smallest heap (`cases/memory/reassign_with_held_writes`). Page boundaries remain outside the pool, also as documented.
-- **J37, large operations block the state thread.** Outside the promises: no promise bounds the delay of an unrelated write below L10, "A push has 19 s", and docs/performance.md reports the missed 250 ms as a measurement. The slowest unrelated write of all 29 shapes took 1.6 s on an overloaded machine.
-- **J38, a purge stays `fenced`.** Outside the promises: E3 says "A down node keeps it `fenced`, and is in `pendingReplicas`, until it returns or is removed", which E2 requires. docs/upgrading.md says the same of a stopped replica, and docs/resources.md that a sweep waits for space. No promise bounds the duration of a sweep.
-- **J39, writes during a handoff, and suspensions during an outage.** Outside the promises: B11 says that "writes may be refused, but writes are never accepted and then lost", and docs/protocol.md that a patient in a handoff "takes no writes". docs/lost-tablet.md says that `device revoke-all` and `user suspend` "need every partition, and fail with 503 while one has no majority".
+- **J37, large operations block the state thread.** Outside the promises: no promise bounds the delay of an unrelated write below L10, "A push has 19 s", and docs/reference/performance.md reports the missed 250 ms as a measurement. The slowest unrelated write of all 29 shapes took 1.6 s on an overloaded machine.
+- **J38, a purge stays `fenced`.** Outside the promises: E3 says "A down node keeps it `fenced`, and is in `pendingReplicas`, until it returns or is removed", which E2 requires. docs/operations/upgrading.md says the same of a stopped replica, and docs/internals/resources.md that a sweep waits for space. No promise bounds the duration of a sweep.
+- **J39, writes during a handoff, and suspensions during an outage.** Outside the promises: B11 says that "writes may be refused, but writes are never accepted and then lost", and docs/internals/protocol.md that a patient in a handoff "takes no writes". docs/operations/lost-tablet.md says that `device revoke-all` and `user suspend` "need every partition, and fail with 503 while one has no majority".
 - **J40, the review of a large patient.** Fixed: `cases/memory/release_of_largest_group` ([memory-budget.md](memory-budget.md)). A patient of any size can be read ([bug-review-of-large-patient.md](bug-review-of-large-patient.md)).
 - **J41, the CLI on half-open connections.** Outside the promises, and not reproduced with the real commands: `export --follow` and `admin import` continued after a power loss that left 66 and 4 half-open connections ([review-of-checks.md](review-of-checks.md)). The mock's 30 s are a delay within the default timeout of 60 s, and O2 is "every `admin` command can be repeated".
-- **J42, silent failures and stalled readers.** Outside the promises: each item is a delay, and no change is lost, skipped or leaked. The brief says "During a partition, catch-up may lag and writes may be refused." K15's 13 s are those of the watch, and docs/api.md says "A stream that follows starts none"; it moves after its timeout of 20 s. The delay by distant stalled readers was not measured.
+- **J42, silent failures and stalled readers.** Outside the promises: each item is a delay, and no change is lost, skipped or leaked. The brief says "During a partition, catch-up may lag and writes may be refused." K15's 13 s are those of the watch, and docs/reference/api.md says "A stream that follows starts none"; it moves after its timeout of 20 s. The delay by distant stalled readers was not measured.
 - **J43, `backup run` stops or stalls.** Fixed for the stall: [bug-resumed-backup-stalls.md](bug-resumed-backup-stalls.md). The exit is outside the promises: R2 is "`backup run` and `restore` continue after a kill", and a run that cannot write must fail.
 - **J44, crashes of the JVM.** Outside the promises: `bin/server-jvm.options` selects G1, and no promise covers another collector or an emulator; D1 covers the crash of all nodes. One run under generational Shenandoah at scale 0.02 did not crash, so the cause stays unknown.
 
@@ -61,10 +61,10 @@ the list of 0.3.0's promises, and the text in quotation marks is from that list 
 - **J45, a suspended administrator's cluster calls.** Fixed: [bug-suspended-during-failover.md](bug-suspended-during-failover.md) and [bug-restored-suspension-not-shared.md](bug-restored-suspension-not-shared.md). The rest is impossible: a node that reaches no replica with the suspension has the same state as the survivor of a real loss, which an operator must be able to repair.
 - **J46, a delayed call undoes a revoke.** Impossible without a key, an expiry or a version: a delayed grant has the same bytes as a new one. The early removal of keys above 50,000 in a partition, 5,000 results of a target or 256 cluster calls is fixed: [bug-unexpired-key-dropped.md](bug-unexpired-key-dropped.md).
 - **J47, a chosen device claim.** Outside the promises. A7 accepts what the identity provider signs, so a claim that the user chooses has the same bytes as a true one. `user suspend` ends that user's access on every device.
-- **J48, any certificate of the authority is a node.** Outside the promises. A9 is "Peers need a certificate of the cluster's authority and the same cluster ID", and docs/guarantees.md excludes "a malicious node".
+- **J48, any certificate of the authority is a node.** Outside the promises. A9 is "Peers need a certificate of the cluster's authority and the same cluster ID", and docs/reference/guarantees.md excludes "a malicious node".
 - **J49, reviewers' tokens and withdrawn keys.** Fixed for reviewers' tokens, which read a team's charts after the revoke of the membership (B8): [bug-review-token-outlives-revoke.md](bug-review-token-outlives-revoke.md). Withdrawn keys are outside the promises: A8 refuses a key "after the next fetch"; a fetch that never ended is [fixed](bug-jwks-slow-response.md).
 - **J50, data without a token, and unaudited reads.** Outside the promises. F7 is "With an expired token or none, a valid cursor obtains only removals", O15 keeps IDs out of the metrics, and E10 audits changes. No promise covers reads, signatures or encryption at rest.
-- **J51, quotas for each node.** Outside the promises. L6 and L7 name limits for each device, which docs/resources.md counts on each node. None covers a flood of connections.
+- **J51, quotas for each node.** Outside the promises. L6 and L7 name limits for each device, which docs/internals/resources.md counts on each node. None covers a flood of connections.
 - **J52, Expo and operating system backups.** Outside the promises: "IDs, keys, `reference`, backups, exported data, disk copies, free blocks and memory outlive a purge" (the manual's limit of B9). Expo has no call that sets or reads a backup exclusion. The store requires `noBackupDirectory`, and refuses the document and cache directories.
 
 ## Other promises

@@ -3,7 +3,7 @@
 ## Problem
 
 With a zone lost at full size, loads for writes rose from 0.5 to 4.1 cores, and pushes took 38 s. Only leaders and as many successors as fit had
-[patient indexes](../docs/resources.md#patient-indexes): 492,000 of a node's 750,000 patients. A transfer could also choose the third replica, which had none.
+[patient indexes](../docs/internals/resources.md#patient-indexes): 492,000 of a node's 750,000 patients. A transfer could also choose the third replica, which had none.
 
 ## Method
 
@@ -39,7 +39,7 @@ Keeping every follower's indexes current would have tripled the cost of applying
 | Deciding, in a new leader's first round, with 8 writes to add for each patient | 8.0 | 5,500 |
 | The same in its second round | 3.0 | 2,000 |
 
-A full-size node's segments hold about three writes for each patient. A follower's [postponed entries](../docs/replication.md) of at most 4 MiB now take about 40 ms to apply, by these figures.
+A full-size node's segments hold about three writes for each patient. A follower's [postponed entries](../docs/internals/replication.md) of at most 4 MiB now take about 40 ms to apply, by these figures.
 
 **Wrong first version:** the capture of a flush updated the indexes. At 1.1 µs for each entry, a flush of 4 MiB would stall the state thread for 30 ms, and that of a sweep for longer.
 The updates now run in short tasks while the checkpoint is written.

@@ -21,7 +21,7 @@ The state is derived from the stored members, so no row changes.
 ## What it did not gain
 
 The review expected 300 fewer lines in each client. There are about 100 to 150 more, because most of the code decides when an event has occurred. Only the scenarios in `clients/fixtures` and the
-[write test](../docs/write-test.md) compare that part. It differs in two known ways: Java deletes an applied write at once when a purge has erased all its text, and TypeScript when a copy has its version; and Java
+[write test](../docs/internals/testing.md) compare that part. It differs in two known ways: Java deletes an applied write at once when a purge has erased all its text, and TypeScript when a copy has its version; and Java
 retains an applied write that is still missing after its replay, while TypeScript deletes it.
 
 Speed was not measured.

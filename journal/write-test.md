@@ -1,7 +1,7 @@
 # A test that knows only the screens
 
 The simulation passed on release 0.2.0, which put doses in the chart that nobody wrote. Its model repeated the server's
-rules, so a wrong rule was wrong on both sides. The [write test](../docs/write-test.md) needed an oracle without those rules.
+rules, so a wrong rule was wrong on both sides. The [write test](../docs/internals/testing.md) needed an oracle without those rules.
 
 ## Design
 

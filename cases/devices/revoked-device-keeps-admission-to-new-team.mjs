@@ -1,4 +1,4 @@
-// K8, docs/restore-rules.md: a revoked device erases an applied admission to a team that it has never pulled.
+// K8, docs/applications/clients.md: a revoked device erases an applied admission to a team that it has never pulled.
 import fs from 'node:fs';
 import {
   DAY_MILLIS,

@@ -91,7 +91,7 @@ def read_expected_failures():
 def classify_result(exit_code, output, expected_pattern):
     """Returns (verdict, reason). XFAIL means that every failed scenario matches expected_pattern."""
     if exit_code == 0 and expected_pattern:
-        return "XPASS", f"remove the case from {EXPECTED_FAILURES_PATH.name}, and its bug from the README"
+        return "XPASS", f"remove the case from {EXPECTED_FAILURES_PATH.name}, and its bug from known-issues.md"
     if exit_code == 0:
         return "PASS", ""
     if exit_code is None:

@@ -1,4 +1,4 @@
-"""Concurrent reassignments of large patients leave 256 MiB free, as docs/resources.md says."""
+"""Concurrent reassignments of large patients leave 256 MiB free, as docs/operations/shortages.md says."""
 
 import concurrent.futures
 import shutil

@@ -1,4 +1,4 @@
-"""`backup run` and `export --follow` continue after the cluster's authority is replaced as docs/security.md describes.
+"""`backup run` and `export --follow` continue after the cluster's authority is replaced as docs/operations/security.md describes.
 
 They use the node's authority file. A restart of the node ends their open connections.
 """

@@ -1,6 +1,6 @@
 """With the default limits.maxConnections, idle client connections must leave the store its file descriptors.
 
-docs/security.md: the oldest idle connections are replaced at the connection limit. The node has 64 partitions and a
+docs/operations/security.md: the oldest idle connections are replaced at the connection limit. The node has 64 partitions and a
 limit of 1,024 open files. Refusing to start with that limit, with a message about it, is correct too.
 """
 

@@ -1,4 +1,4 @@
-"""R5, docs/recovery.md: a backup that a report omits counts only until its reported expiry, also after a move without .target."""
+"""R5, docs/operations/recovery.md: a backup that a report omits counts only until its reported expiry, also after a move without .target."""
 
 import shutil
 import time

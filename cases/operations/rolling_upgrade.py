@@ -1,4 +1,4 @@
-"""A cluster is upgraded one node at a time, under load and with a running backup, as docs/upgrading.md describes.
+"""A cluster is upgraded one node at a time, under load and with a running backup, as docs/operations/upgrading.md describes.
 
 No write fails for good, no tablet resyncs, and the backup has every write. Both releases send snapshots to the other.
 """

@@ -1,6 +1,6 @@
 """After the documented recovery from the loss of a majority of one partition's disks, new calls are correct.
 
-docs/operations.md: "Start empty nodes with the same node.yaml files. They copy the remaining replica." That may lose the
+docs/operations/failures.md: "Start empty nodes with the same node.yaml files. They copy the remaining replica." That may lose the
 earlier writes of that partition. The case checks only calls that start after the cluster has settled again.
 A cluster whose partitions disagree must close instead, and a restore of its export must give a correct one.
 """

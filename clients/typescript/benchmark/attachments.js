@@ -1,4 +1,4 @@
-// Times attachments through the TypeScript client. See docs/attachments.md.
+// Times attachments through the TypeScript client. See docs/reference/performance.md.
 import assert from 'node:assert/strict';
 import { randomBytes } from 'node:crypto';
 import { join } from 'node:path';

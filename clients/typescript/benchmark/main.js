@@ -1,4 +1,4 @@
-// Times the client in Node.js and Chromium. See "Performance" in docs/typescript-client.md.
+// Times the client in Node.js and Chromium. See docs/reference/performance.md.
 import { existsSync, readFileSync, writeFileSync } from 'node:fs';
 import { join } from 'node:path';
 import { parseArgs } from 'node:util';

@@ -1,5 +1,4 @@
-// Times a tablet's day through both clients. See "Performance" in docs/priority-patients.md, docs/queries.md
-// and docs/encryption.md.
+// Times a tablet's day through both clients. See docs/reference/performance.md.
 import assert from 'node:assert/strict';
 import { randomBytes } from 'node:crypto';
 import { cpSync, mkdirSync, rmSync } from 'node:fs';

@@ -1,4 +1,4 @@
-// Uploads photos at 1 Mbit/s each to a cluster with TLS, beside a storm. See docs/attachments.md.
+// Uploads photos at 1 Mbit/s each to a cluster with TLS, beside a storm. See docs/reference/performance.md.
 import assert from 'node:assert/strict';
 import { createHash, randomBytes, randomUUID } from 'node:crypto';
 import { once } from 'node:events';

@@ -556,7 +556,10 @@ it('runs the documented example from the packed package in an empty project', as
     join(ROOT_DIRECTORY, 'node_modules/better-sqlite3'),
     join(cwd, 'node_modules/better-sqlite3'),
   );
-  const manual = readFileSync(join(ROOT_DIRECTORY, 'docs/typescript-client.md'), 'utf8');
+  const manual = readFileSync(
+    join(ROOT_DIRECTORY, 'docs/applications/typescript-client.md'),
+    'utf8',
+  );
   writeFileSync(join(cwd, 'example.js'), /```js\n(.*?)```/s.exec(manual)[1]);
 
   assert.equal(await runProgram('node', 'example.js'), 'Wound is healing.');

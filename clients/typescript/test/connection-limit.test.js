@@ -92,7 +92,7 @@ it('ends a download after a page if a poll waits behind large pushes', async (co
   await waitUntil(() => assert.equal(downloads.size, BACKLOG_TEAMS.length));
 });
 
-// Expected to fail: see the known issues in the README.
+// Expected to fail: see docs/operations/known-issues.md.
 it('does not yet poll while each connection has an incomplete page or an upload', async (context) => {
   const { client } = await removePatientDuringTransfers(context);
 

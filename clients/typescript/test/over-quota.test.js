@@ -145,7 +145,7 @@ it('wipes a store of release 0.4.0 over the quota', async (context) => {
   assert.equal(await hasFirstSegment(store), false);
 });
 
-// Expected to fail: see the known issues in the README.
+// Expected to fail: see docs/operations/known-issues.md.
 it('does not yet delete a patient over the quota if another stays in its index row', async (context) => {
   const page = decodeBase64(readFixture('base-version.json').steps[0].page.binary);
   const { client, store } = await removePatientOverQuota(context, hasFirstSegment, {

@@ -1,4 +1,4 @@
-// Ten days of two teams that follow docs/data-modeling.md, on both clients. Tablets work offline and
+// Ten days of two teams that follow docs/applications/data-modeling.md, on both clients. Tablets work offline and
 // sync in the evening. The expected outcomes come from what each screen showed, and from the chart.
 import assert from 'node:assert/strict';
 import { join } from 'node:path';

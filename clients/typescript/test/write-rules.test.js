@@ -1,5 +1,5 @@
 // Drives the Java and the TypeScript client against a real cluster with seeded random steps, and checks
-// the promises about writes against what each author's screen showed. docs/write-test.md lists the checks.
+// the promises about writes against what each author's screen showed. docs/internals/testing.md lists the checks.
 // FIRST_SEED and SEED_COUNT select the seeds. A failure of a single seed prints its steps.
 import assert from 'node:assert/strict';
 import { cpSync, renameSync, rmSync } from 'node:fs';

@@ -10,7 +10,7 @@ import { EncodedOperations } from './operations.js';
 import type { EncodedValue, Operation } from './operations.js';
 import { encodeUtf8 } from './utf8.js';
 
-/** The media type of a binary push and of its response. See docs/binary-format.md. */
+/** The media type of a binary push and of its response. See docs/internals/binary-format.md. */
 export const PUSH_MEDIA_TYPE = 'application/vnd.epochsync.push';
 
 /** The order of the elements is part of the binary format. */

@@ -31,7 +31,7 @@ import java.util.stream.Stream;
 /**
  * Times the import and batch commands, the JSON API and the Java client on three nodes with TLS,
  * one call at a time, and checks every patient after each download. Round 0 runs on cold JVMs.
- * docs/interfaces.md has the command.
+ * docs/reference/performance.md has the command.
  */
 public final class InterfaceBenchmark {
   private static final int ROUND_COUNT = Integer.getInteger("rounds", 4);

@@ -23,7 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Runs a node with the settings of {@code docs/identity.md} against a real Keycloak. */
+/** Runs a node with the settings of {@code docs/operations/identity.md} against a real Keycloak. */
 final class KeycloakIT {
   private static final Pattern SETTINGS =
       Pattern.compile("## Keycloak.*?```yaml(.*?)```", Pattern.DOTALL);
@@ -85,7 +85,7 @@ final class KeycloakIT {
   private Node startNode() throws IOException {
     String auth =
         SETTINGS
-            .matcher(Files.readString(Path.of("../docs/identity.md")))
+            .matcher(Files.readString(Path.of("../docs/operations/identity.md")))
             .results()
             .findFirst()
             .orElseThrow()

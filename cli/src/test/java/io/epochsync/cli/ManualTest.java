@@ -26,7 +26,7 @@ final class ManualTest {
     List<Path> archivedPaths = listArchivedPaths();
     List<Path> documents =
         archivedPaths.stream().filter(path -> path.toString().endsWith(".md")).toList();
-    assertThat(documents).contains(ROOT_DIRECTORY.resolve("docs/api.md"));
+    assertThat(documents).contains(ROOT_DIRECTORY.resolve("docs/reference/api.md"));
     List<String> brokenLinks = new ArrayList<>();
     for (Path document : documents) {
       for (String link : findAll("\\]\\((?!https?:)([^)\\s]+)\\)", readProse(document))) {
@@ -43,19 +43,19 @@ final class ManualTest {
 
   @Test
   void theReadmeLinksToEveryPage() throws IOException {
-    try (Stream<Path> files = Files.list(ROOT_DIRECTORY.resolve("docs"))) {
+    try (Stream<Path> files = Files.walk(ROOT_DIRECTORY.resolve("docs"))) {
       assertThat(readProse(ROOT_DIRECTORY.resolve("README.md")))
           .contains(
               files
-                  .filter(Files::isRegularFile)
-                  .map(page -> "(docs/" + page.getFileName() + ")")
+                  .filter(path -> path.toString().endsWith(".md"))
+                  .map(page -> "(" + ROOT_DIRECTORY.relativize(page) + ")")
                   .toList());
     }
   }
 
   @Test
   void theJavaClientExampleCompiles(@TempDir Path directory) throws IOException {
-    String page = Files.readString(ROOT_DIRECTORY.resolve("docs/java-client.md"));
+    String page = Files.readString(ROOT_DIRECTORY.resolve("docs/applications/java-client.md"));
     Path source =
         Files.writeString(
             directory.resolve("Example.java"), findAll("(?s)```java\n(.*?)```", page).getFirst());

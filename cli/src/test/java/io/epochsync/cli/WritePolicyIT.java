@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The policy of docs/write-rules.md, through the Java client and the command line. */
+/** The policy of docs/applications/write-rules.md, through the Java client and the command line. */
 @Timeout(180)
 final class WritePolicyIT {
   private static final Duration TIMEOUT = Duration.ofSeconds(90);
@@ -31,7 +31,8 @@ final class WritePolicyIT {
         Files.writeString(
             directory.resolve("policy.yaml"),
             ManualTest.findAll(
-                    "(?s)```yaml\n(.*?)```", Files.readString(Path.of("../docs/write-rules.md")))
+                    "(?s)```yaml\n(.*?)```",
+                    Files.readString(Path.of("../docs/applications/write-rules.md")))
                 .getFirst());
     LocalClusterOptions options =
         LocalClusterOptions.of(directory, 1, 2, LocalClusterOptions.findFreeBasePort(1))

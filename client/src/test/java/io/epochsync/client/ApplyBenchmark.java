@@ -15,8 +15,8 @@ import java.util.stream.Stream;
 
 /**
  * Times decoding pages and applying them to SQLite, with an fsync for each transaction, on one
- * thread. It checks every patient afterwards. Round 0 runs on a cold JVM. docs/java-client.md has
- * the command.
+ * thread. It checks every patient afterwards. Round 0 runs on a cold JVM.
+ * docs/reference/performance.md has the command.
  */
 public final class ApplyBenchmark {
   private static final int ROUND_COUNT = 4;

@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Writes a binary push, and writes and reads its results. See docs/binary-format.md. */
+/** Writes a binary push, and writes and reads its results. See docs/internals/binary-format.md. */
 public final class PushCodec {
   /** The media type of the request and of its response. */
   public static final String MEDIA_TYPE = "application/vnd.epochsync.push";

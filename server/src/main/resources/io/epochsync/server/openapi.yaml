@@ -3,7 +3,7 @@ info:
   title: epochsync
   version: 0.5.0
   description: >-
-    Sync for offline devices whose access changes. docs/api.md explains the behavior. Each `security`
+    Sync for offline devices whose access changes. docs/reference/api.md explains the behavior. Each `security`
     entry of an operation is an alternative. `device` stands for a token with a `device` claim, and the
     scope `admin` includes every `admin:` scope. A member of a request that is null counts as absent.
   license: {name: Apache-2.0, identifier: Apache-2.0}
@@ -2011,7 +2011,7 @@ components:
           type: array
           items:
             type: object
-            description: docs/export.md has the members of each type.
+            description: docs/reference/export.md has the members of each type.
             required: [type]
             properties:
               type: {enum: [state, created, change, held, discarded, release_refused, record_purged, write_purged, redacted, patient_access, user_access, purge, audit]}

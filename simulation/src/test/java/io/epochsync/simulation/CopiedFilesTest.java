@@ -90,7 +90,7 @@ final class CopiedFilesTest {
     assertClosure(scenario, true);
   }
 
-  /** Expected to fail: see the known issues in the README. */
+  /** Expected to fail: see docs/operations/known-issues.md. */
   @Test
   void restoreIsNotYetDetectedIfMostNodesWereDownSinceTheCopy() {
     Scenario scenario = createScenario(5);

@@ -274,7 +274,7 @@ final class LostHistoryTest {
     split.assertClosureAfterReconnection();
   }
 
-  /** Expected to fail: see the known issues in the README. */
+  /** Expected to fail: see docs/operations/known-issues.md. */
   @Test
   void blockSnapshotIsNotYetDetectedWhileThePeerIsUnreachable() {
     SplitCluster split = new SplitCluster();

@@ -70,7 +70,7 @@ record RestoreDetector(Archive archive, ExportSource source, Consumer<String> lo
         "Repeat the access changes and purges that "
             + describeAuditCommands(backups)
             + " lists and any later ones, then run 'epochsync admin restore open'; see"
-            + " docs/restore-rules.md");
+            + " docs/operations/restore-disks.md");
   }
 
   /** An incomplete backup can have later calls than the complete one, and can lack earlier ones. */

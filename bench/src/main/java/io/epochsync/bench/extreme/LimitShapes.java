@@ -13,8 +13,8 @@ import java.util.function.IntFunction;
 import java.util.stream.Stream;
 
 /**
- * Tries each limit at its value and just past it. The values are those of docs/api.md, and
- * deliberately not the server's constants.
+ * Tries each limit at its value and just past it. The values are those of docs/reference/api.md,
+ * and deliberately not the server's constants.
  */
 final class LimitShapes {
   private static final int MEBIBYTE = 1 << 20;

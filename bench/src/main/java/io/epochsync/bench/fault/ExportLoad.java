@@ -13,8 +13,9 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * Reads and records the export by the rules of docs/export.md. It starts from a new snapshot
- * regularly, so that snapshots meet faults and moves. Owned by one thread, except as noted.
+ * Reads and records the export by the rules of docs/reference/export.md. It starts from a new
+ * snapshot regularly, so that snapshots meet faults and moves. Owned by one thread, except as
+ * noted.
  */
 final class ExportLoad {
   private static final long SNAPSHOT_INTERVAL_MICROS = 20_000_000;

@@ -12,7 +12,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
-/** Joins the streams of each export by the rules of docs/export.md, and checks the result. */
+/**
+ * Joins the streams of each export by the rules of docs/reference/export.md, and checks the result.
+ */
 final class ExportReplay {
   private final AccessModel access;
   private final WriteModel writes;

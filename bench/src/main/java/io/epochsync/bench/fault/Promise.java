@@ -2,7 +2,9 @@ package io.epochsync.bench.fault;
 
 import io.epochsync.protocol.WireName;
 
-/** The promises that a history is checked against. docs/guarantees.md states their limits. */
+/**
+ * The promises that a history is checked against. docs/reference/guarantees.md states their limits.
+ */
 public enum Promise implements WireName {
   /** An acknowledged write keeps its version, and every later read and write follows it. */
   DURABLE_WRITES,

@@ -11,7 +11,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
-/** Applies the pages of one device and team by the rules of docs/api.md, and checks each step. */
+/**
+ * Applies the pages of one device and team by the rules of docs/reference/api.md, and checks each
+ * step.
+ */
 final class TabletReplay {
   private final AccessModel access;
   private final WriteModel writes;

@@ -18,7 +18,10 @@ import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 
-/** The result of a run. docs/benchmark.md defines its keys. A figure without samples is null. */
+/**
+ * The result of a run. docs/reference/benchmark.md defines its keys. A figure without samples is
+ * null.
+ */
 public final class Report {
   /** The key, in the settings, of the memory that each server may use. */
   public static final String SERVER_MEMORY_SETTING = "serverMemoryBytes";

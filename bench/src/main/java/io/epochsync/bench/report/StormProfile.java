@@ -10,7 +10,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Where the servers' time went in a storm. docs/benchmark.md defines the rows.
+ * Where the servers' time went in a storm. docs/reference/benchmark.md defines the rows.
  *
  * @param windowBounds the seconds since the storm's start at which the columns of {@code usage}
  *     start and end

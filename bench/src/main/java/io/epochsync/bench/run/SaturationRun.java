@@ -29,7 +29,8 @@ import java.util.stream.Stream;
 
 /**
  * Measures the servers' CPU time for each kind of request, which is epochsync's side of the
- * comparison in docs/peers.md. Every answer is checked. Runs on the caller's thread.
+ * comparison in docs/reference/performance.md. Every answer is checked. Runs on the caller's
+ * thread.
  */
 public final class SaturationRun {
   private static final int ROUND_COUNT = 8;

@@ -6,8 +6,9 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A validated workload file. docs/benchmark.md defines the keys. Components hold the file's values;
- * {@link #scaleCount} and {@link #scale} apply to the counts and rates that depend on the scale.
+ * A validated workload file. docs/reference/benchmark.md defines the keys. Components hold the
+ * file's values; {@link #scaleCount} and {@link #scale} apply to the counts and rates that depend
+ * on the scale.
  */
 public record Workload(
     String name,

@@ -39,7 +39,9 @@ import picocli.CommandLine.Spec;
 public final class BenchCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
 
-  @Parameters(paramLabel = "WORKLOAD.yaml", description = "The workload; see docs/benchmark.md.")
+  @Parameters(
+      paramLabel = "WORKLOAD.yaml",
+      description = "The workload; see docs/reference/benchmark.md.")
   private Path workloadFile;
 
   @Option(names = "--scale", paramLabel = "X", description = "Replaces the workload's scale.")

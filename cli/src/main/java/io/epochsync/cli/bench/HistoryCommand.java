@@ -66,7 +66,7 @@ public final class HistoryCommand {
               names = "--client-command",
               paramLabel = "COMMAND",
               description =
-                  "A shell command that runs another client library; see docs/guarantees.md.")
+                  "A shell command that runs another client library; see docs/internals/testing.md.")
           @Nullable String clientCommand)
       throws IOException, InterruptedException {
     HistoryRecorder.Options options =

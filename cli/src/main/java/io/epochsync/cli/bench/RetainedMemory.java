@@ -17,7 +17,7 @@ import java.util.List;
  */
 record RetainedMemory(
     long liveHeapBytes, long chargedBytes, long poolBytes, long residentBytes, long cacheBytes) {
-  /** What docs/resources.md allows for the store, the JVM and the network buffers. */
+  /** What docs/internals/resources.md allows for the store, the JVM and the network buffers. */
   private static final long OTHER_NATIVE_BYTES = 800L << 20;
 
   static RetainedMemory measure(LocalCluster cluster, int node)

@@ -21,7 +21,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Runs the commands of docs/recovery.md unchanged, apart from the data ID and the port. */
+/**
+ * Runs the commands of docs/operations/recovery.md unchanged, apart from the data ID and the port.
+ */
 @Timeout(600)
 final class RecoveryDocumentIT {
   private static final ObjectMapper JSON = new ObjectMapper();
@@ -30,7 +32,7 @@ final class RecoveryDocumentIT {
   void procedureRestoresThePatientsAndKeepsAPurge(@TempDir Path directory) throws Exception {
     List<String> scripts =
         Pattern.compile("(?s)```sh\n(.*?)\n```")
-            .matcher(Files.readString(Path.of("../docs/recovery.md")))
+            .matcher(Files.readString(Path.of("../docs/operations/recovery.md")))
             .results()
             .map(match -> match.group(1))
             .toList();

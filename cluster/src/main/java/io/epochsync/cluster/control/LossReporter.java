@@ -52,7 +52,7 @@ record LossReporter(EventLoop loop, PeerRpc rpc, StateCache cache, ControllerCli
   private void acceptLoss(HistoryLoss loss) {
     if (cache.getLosses().addLoss(loss)) {
       LOGGER.error(
-          "History {} is closed to tablets, because {}. See docs/restore-rules.md",
+          "History {} is closed to tablets, because {}. See docs/operations/restore-disks.md",
           Long.toHexString(loss.historyId()),
           loss.evidence());
       declareLoss(loss);

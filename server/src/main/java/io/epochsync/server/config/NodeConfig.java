@@ -214,7 +214,7 @@ public record NodeConfig(
       adminAudience = adminAudience.isEmpty() ? audience : adminAudience;
       if (jwksUrl != null && roleClaim == null) {
         throw new ConfigException(
-            "auth.roleClaim is required with auth.jwksUrl; name a claim whose values a user cannot request, as docs/identity.md shows");
+            "auth.roleClaim is required with auth.jwksUrl; name a claim whose values a user cannot request, as docs/operations/identity.md shows");
       }
       roleClaim = Objects.requireNonNullElse(roleClaim, "scope");
       if (deviceRoleClaim == null && jwksUrl == null) {

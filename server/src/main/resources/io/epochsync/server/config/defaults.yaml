@@ -1,4 +1,4 @@
-# The value of each optional key of node.yaml. docs/configuration.md explains them.
+# The value of each optional key of node.yaml. docs/reference/configuration.md explains them.
 zone: default
 cluster:
   partitions: 64

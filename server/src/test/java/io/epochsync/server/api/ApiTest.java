@@ -345,7 +345,7 @@ class ApiTest {
   void exportsEveryMetricThatTheAlertRulesAndTheManualName() throws Exception {
     String references =
         Files.readString(Path.of("../deploy/prometheus-alerts.yaml"))
-            + Files.readString(Path.of("../docs/monitoring.md"));
+            + Files.readString(Path.of("../docs/reference/monitoring.md"));
     List<String> names =
         Pattern.compile("\\b(epochsync|process|jvm)_[a-z_]+")
             .matcher(references)

@@ -23,7 +23,10 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Tokens with the claims of Entra ID, under the settings that {@code docs/identity.md} shows. */
+/**
+ * Tokens with the claims of Entra ID, under the settings that {@code docs/operations/identity.md}
+ * shows.
+ */
 class EntraTokenTest {
   private static final Pattern SETTINGS =
       Pattern.compile("## Entra ID.*?```yaml(.*?)```", Pattern.DOTALL);
@@ -35,7 +38,7 @@ class EntraTokenTest {
     this.directory = directory;
     String yaml =
         SETTINGS
-            .matcher(Files.readString(Path.of("../docs/identity.md")))
+            .matcher(Files.readString(Path.of("../docs/operations/identity.md")))
             .results()
             .findFirst()
             .orElseThrow()
