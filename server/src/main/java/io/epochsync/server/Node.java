@@ -201,6 +201,7 @@ public final class Node implements AutoCloseable {
           markerExecutor.shutdown();
           var _ = markerExecutor.awaitTermination(MARKER_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
         });
+    DataPlanes dataPlanes = new DataPlanes(runtime.getMainLoop()::getMonotonicMillis, dataConfig);
     ClusterNode clusterNode =
         ClusterNode.start(
             clusterConfig,
@@ -208,7 +209,7 @@ public final class Node implements AutoCloseable {
             createsCluster,
             cloneMarker.readOrigin(),
             () -> cloneMarker.requestRenewal(markerExecutor),
-            new DataPlanes(runtime.getMainLoop()::getMonotonicMillis, dataConfig));
+            dataPlanes);
     var _ =
         clusterNode
             .awaitFileAdoption()
@@ -222,7 +223,12 @@ public final class Node implements AutoCloseable {
     Gauge.builder("epochsync.warm.up.pending", () -> isWarmUpPending ? 1 : 0).register(registry);
     addResource(new Preloader(clusterNode));
     startHttpServer(
-        clusterNode, authenticator, policy, tls, (NettyEventLoop) runtime.getMainLoop());
+        clusterNode,
+        dataPlanes,
+        authenticator,
+        policy,
+        tls,
+        (NettyEventLoop) runtime.getMainLoop());
     addResource(
         () ->
             clusterNode
@@ -331,6 +337,7 @@ public final class Node implements AutoCloseable {
 
   private void startHttpServer(
       ClusterNode clusterNode,
+      DataPlanes dataPlanes,
       Authenticator authenticator,
       PolicyReloader policy,
       @Nullable TlsContexts tls,
@@ -360,7 +367,8 @@ public final class Node implements AutoCloseable {
             memory,
             () -> 2 * loop.getBatchingMillis(),
             clusterNode::getClientUrls,
-            clusterNode::findOpenHistoryId);
+            clusterNode::findOpenHistoryId,
+            dataPlanes::getLeaderGainAgeMillis);
     HttpServer server =
         addResource(
             new HttpServer(

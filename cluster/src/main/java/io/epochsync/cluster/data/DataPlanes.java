@@ -23,11 +23,14 @@ public final class DataPlanes implements DataPlane.Factory {
   final DeviceQuota heldWriteQuota;
   final NodeBacklog readerBacklog = new NodeBacklog();
 
+  private final LongSupplier clock;
   private final DataPlaneConfig config;
   private final Map<Integer, ShardDataPlane> planesByShard = new ConcurrentHashMap<>();
+  private volatile long leaderGainMillis = Long.MIN_VALUE / 2;
 
   /** {@code clock} returns monotonic milliseconds. */
   public DataPlanes(LongSupplier clock, DataPlaneConfig config) {
+    this.clock = clock;
     this.config = config;
     createdPatientQuota = new DeviceQuota(clock, config.quotas().createdPatientCount());
     heldWriteQuota = new DeviceQuota(clock, config.quotas().heldWriteCount());
@@ -45,6 +48,15 @@ public final class DataPlanes implements DataPlane.Factory {
   /** Returns the service that runs every call on the shard {@code shardIndex}. */
   public SyncService getShardService(int shardIndex) {
     return getPlane(shardIndex).localSyncService;
+  }
+
+  /** Returns the time since this node last became the leader of a partition. */
+  public long getLeaderGainAgeMillis() {
+    return clock.getAsLong() - leaderGainMillis;
+  }
+
+  void recordLeaderGain() {
+    leaderGainMillis = clock.getAsLong();
   }
 
   ShardDataPlane getPlane(int shardIndex) {

@@ -547,6 +547,7 @@ final class ShardDataPlane implements DataPlane {
   }
 
   private PartitionLeader createLeader(PartitionReplica replica) {
+    dataPlanes.recordLeaderGain();
     PartitionLeader leader =
         new PartitionLeader(
             loop,

@@ -47,6 +47,18 @@ final class CatchUpQueue {
   private static final long BURST_MILLIS = 5_000;
 
   /**
+   * The devices of a new leader's partition arrive within this time, and are a burst too unless
+   * many devices wait already. The balancers of leaders and readers see only admitted devices.
+   */
+  private static final long FAILOVER_MILLIS = 10_000;
+
+  /**
+   * The waiting devices return at a rate of at least the largest limit in this time, which exceeds
+   * the rate of catch-ups. A rate that was measured too low therefore leaves the node no idle time.
+   */
+  private static final long RETURN_PERIOD_MILLIS = 10_000;
+
+  /**
    * A device stays active for longer only while its pull waits for this node, so that an
    * unavailable partition or a stalled reader blocks no other.
    */
@@ -70,6 +82,7 @@ final class CatchUpQueue {
   private final int maxActiveCount;
   private final long maxDeviceCount;
   private final LongSupplier clockMillis;
+  private final LongSupplier leaderGainAgeMillis;
 
   /** Ordered by the time of their last requests. */
   private final SequencedMap<DeviceKey, Device> devices = new LinkedHashMap<>();
@@ -117,10 +130,15 @@ final class CatchUpQueue {
   }
 
   /** Remembers at most {@code maxDeviceCount} waiting and admitted devices. */
-  CatchUpQueue(int maxActiveCount, long maxDeviceCount, LongSupplier clockMillis) {
+  CatchUpQueue(
+      int maxActiveCount,
+      long maxDeviceCount,
+      LongSupplier clockMillis,
+      LongSupplier leaderGainAgeMillis) {
     this.maxActiveCount = maxActiveCount;
     this.maxDeviceCount = maxDeviceCount;
     this.clockMillis = clockMillis;
+    this.leaderGainAgeMillis = leaderGainAgeMillis;
     lastCalmMillis = clockMillis.getAsLong();
   }
 
@@ -232,6 +250,7 @@ final class CatchUpQueue {
         Math.clamp(LONG_DELAY_MILLIS, LONG_DELAY_FACTOR * estimateMillis, estimateMillis);
     // The rate at the start of a storm predicts little, so a new queue gives short delays.
     long maxMillis = Math.min(MAX_RETRY_AFTER_MILLIS, nowMillis - waitingSinceMillis);
+    maxMillis = Math.min(maxMillis, RETURN_PERIOD_MILLIS * getWaitingCount() / maxActiveCount);
     throw ApiException.createQueued(
         aheadCount
             + " devices are ahead of this one, and "
@@ -241,7 +260,9 @@ final class CatchUpQueue {
   }
 
   private long getLimit(long nowMillis) {
-    return nowMillis - lastCalmMillis < BURST_MILLIS
+    boolean isFailover =
+        leaderGainAgeMillis.getAsLong() < FAILOVER_MILLIS && getWaitingCount() <= getMinLimit();
+    return isFailover || nowMillis - lastCalmMillis < BURST_MILLIS
         ? maxActiveCount
         : Math.clamp(
             Math.round(getFinishedPerMilli() * TARGET_WAIT_MILLIS), getMinLimit(), maxActiveCount);

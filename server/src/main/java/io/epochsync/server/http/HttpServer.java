@@ -71,6 +71,7 @@ public final class HttpServer implements AutoCloseable {
    * @param nodeUrls the base URLs of the cluster's nodes; read on the I/O threads
    * @param historyId the ID of the cluster's history, or null while it is closed; read on the I/O
    *     threads
+   * @param leaderGainAgeMillis the time since the node last became the leader of a partition
    */
   public record Dependencies(
       Authenticator authenticator,
@@ -80,7 +81,8 @@ public final class HttpServer implements AutoCloseable {
       MemoryPool memory,
       LongSupplier maxPollIntervalMillis,
       Supplier<List<String>> nodeUrls,
-      Supplier<@Nullable String> historyId) {}
+      Supplier<@Nullable String> historyId,
+      LongSupplier leaderGainAgeMillis) {}
 
   public HttpServer(NodeConfig config, List<Route> routes, Dependencies dependencies) {
     MeterRegistry registry = dependencies.registry();
@@ -97,7 +99,8 @@ public final class HttpServer implements AutoCloseable {
         new CatchUpQueue(
             config.limits().getCatchUpLimit(),
             QUEUED_DEVICES_PER_CONNECTION * maxConnectionCount,
-            clockMillis);
+            clockMillis,
+            dependencies.leaderGainAgeMillis());
     context =
         new ServerContext(
             config.limits(),

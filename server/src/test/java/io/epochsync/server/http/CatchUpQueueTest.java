@@ -19,11 +19,14 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class CatchUpQueueTest {
   private long nowMillis;
-  private CatchUpQueue queue = new CatchUpQueue(4, 1_000, () -> nowMillis);
+  private long leaderGainMillis = Long.MIN_VALUE / 2;
+  private CatchUpQueue queue = createQueue(4, 1_000);
 
   private record Attempt(long dueMillis, int device, long arrivalMillis) {}
 
   private record Started(CatchUpQueue.Permit permit, long arrivalMillis, long startMillis) {}
+
+  private record Step(CatchUpQueue.Permit permit, int remainingCount) {}
 
   @Test
   void admitsWaitingDevicesInTheOrderOfTheirFirstAttempts() {
@@ -68,7 +71,7 @@ class CatchUpQueueTest {
 
   @Test
   void admitsAnOvertakenDeviceAtALimitOfOne() {
-    queue = new CatchUpQueue(1, 1_000, () -> nowMillis);
+    queue = createQueue(1, 1_000);
     CatchUpQueue.Permit first = createPermit(0);
     assertThat(first.tryAcquire(false)).isNull();
     assertThat(createPermit(1).tryAcquire(false)).isNotNull();
@@ -162,12 +165,24 @@ class CatchUpQueueTest {
     assertThat(queue.getActiveCount()).isZero();
   }
 
+  @Test
+  void aNewLeaderAdmitsNoMoreDevicesWhileManyWait() {
+    queue = createQueue(80, 1_000);
+    IntStream.range(0, 40).forEach(index -> createPermit(index).tryAcquire(false));
+    nowMillis += 6_000;
+    IntStream.range(40, 60)
+        .forEach(index -> assertThat(createPermit(index).tryAcquire(false)).isNotNull());
+    leaderGainMillis = nowMillis;
+
+    assertThat(createPermit(40).tryAcquire(false)).isNotNull();
+  }
+
   /** 24,000 devices arrive within a minute at a node that finishes one each {@code stepMillis}. */
   @ParameterizedTest
   @CsvSource({"3, 500", "5, 500", "5, 5000", "8, 5000"})
   void isNearlyAsFastAsAQueueOfOpenRequests(int stepMillis, int limit) {
     int deviceCount = 24_000;
-    queue = new CatchUpQueue(limit, deviceCount, () -> nowMillis);
+    queue = createQueue(limit, deviceCount);
     Random random = new Random(1);
     Queue<Attempt> attempts = new PriorityQueue<>(Comparator.comparingLong(Attempt::dueMillis));
     for (int device = 0; device < deviceCount; device++) {
@@ -204,6 +219,67 @@ class CatchUpQueueTest {
     assertThat(nowMillis).isLessThan(workMillis + 3_000);
     assertThat(maxMillis).isLessThan(workMillis - 60_000 + 5_000);
     assertThat(refusalCount).isLessThan(deviceCount * (2 + (int) (workMillis / 40_000)));
+  }
+
+  /**
+   * 3,300 devices arrive at once, and 1,700 of a lost node from {@code failoverMillis} on. Pushes
+   * outrank pulls, and a pull gets one of its pages at a time, so no catch-up ends for seconds.
+   */
+  @ParameterizedTest
+  @CsvSource({"6000, true", "12000, true", "9000, false", "16000, false", "18000, false"})
+  void doesNotIdleWhileTheDevicesOfALostNodeWait(int failoverMillis, boolean gainsLeader) {
+    int pagesPerPull = 4;
+    queue = createQueue(5_000, 10_000);
+    Random random = new Random(1);
+    Queue<Attempt> attempts = new PriorityQueue<>(Comparator.comparingLong(Attempt::dueMillis));
+    for (int device = 0; device < 5_000; device++) {
+      long arrivalMillis = (device < 3_300 ? 0 : failoverMillis) + random.nextInt(2_000);
+      attempts.add(new Attempt(arrivalMillis, device, arrivalMillis));
+    }
+    Queue<Step> pushSteps = new ArrayDeque<>();
+    Queue<Step> pullSteps = new ArrayDeque<>();
+    int idleMillis = 0;
+    int refusalCount = 0;
+    for (; !attempts.isEmpty() || !pushSteps.isEmpty() || !pullSteps.isEmpty(); nowMillis++) {
+      if (gainsLeader && nowMillis == failoverMillis - 2_000) {
+        leaderGainMillis = nowMillis;
+      }
+      while (!attempts.isEmpty() && attempts.element().dueMillis <= nowMillis) {
+        Attempt attempt = attempts.remove();
+        CatchUpQueue.Permit permit = createPermit(attempt.device);
+        ApiException refusal = permit.tryAcquire(false);
+        if (refusal == null) {
+          pushSteps.addAll(List.of(new Step(permit, 2), new Step(permit, 1)));
+        } else {
+          refusalCount++;
+          long delayMillis = 1_000L * refusal.getRetryAfterSeconds() + random.nextInt(1_000);
+          attempts.add(new Attempt(nowMillis + delayMillis, attempt.device, attempt.arrivalMillis));
+        }
+      }
+      if (!pushSteps.isEmpty()) {
+        Step push = pushSteps.remove();
+        if (push.remainingCount == 1) {
+          push.permit.keepActiveWhile(() -> true);
+          pullSteps.add(new Step(push.permit, pagesPerPull));
+        }
+      } else if (pullSteps.isEmpty()) {
+        idleMillis++;
+      } else {
+        Step page = pullSteps.remove();
+        if (page.remainingCount == 1) {
+          page.permit.release();
+        } else {
+          pullSteps.add(new Step(page.permit, page.remainingCount - 1));
+        }
+      }
+    }
+    assertThat(idleMillis).isLessThan(1_000);
+    assertThat(refusalCount).isLessThanOrEqualTo(gainsLeader ? 0 : 7_500);
+  }
+
+  private CatchUpQueue createQueue(int maxActiveCount, long maxDeviceCount) {
+    return new CatchUpQueue(
+        maxActiveCount, maxDeviceCount, () -> nowMillis, () -> nowMillis - leaderGainMillis);
   }
 
   private List<CatchUpQueue.Permit> fillQueue() {

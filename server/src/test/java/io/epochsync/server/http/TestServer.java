@@ -108,7 +108,8 @@ final class TestServer implements AutoCloseable {
                 config.limits().createMemoryPool(1L << 30, 16L << 30),
                 () -> 1,
                 () -> List.of("https://Node-1.example:443"),
-                () -> "0"));
+                () -> "0",
+                () -> Long.MAX_VALUE));
     address = server.listen(config.client().listen());
   }
 
