@@ -48,6 +48,27 @@ final class SlowNodePushTest {
   }
 
   @Test
+  void busyFollowerOfUsualSpeedReturnsAWaitingBulkPushOnce() {
+    SimulatedNode follower =
+        scenario.cluster.getNodes().stream()
+            .filter(node -> !node.equals(scenario.leader))
+            .findFirst()
+            .orElseThrow();
+    for (int count = 0; count < 8; count++) {
+      OverloadInjector.overloadNode(scenario.cluster, follower, 60_000, 0);
+    }
+    scenario.scheduler.runFor(100);
+    CompletableFuture<List<MutationResult>> push = pushRecords(follower, 200);
+    scenario.scheduler.runFor(1_100);
+
+    assertThat(((ApiException) push.exceptionNow()).getReplicas())
+        .startsWith(scenario.leader.getClientUrl());
+    assertThat(scenario.awaitResult(pushRecords(follower, 200)))
+        .allMatch(
+            result -> result.status() == MutationResult.Status.APPLIED && !result.duplicate());
+  }
+
+  @Test
   void deviceThatReturnsToASlowNodeIsServed() {
     slowNode.setCpuUsage(PAUSED);
     scenario.scheduler.runFor(4_000);

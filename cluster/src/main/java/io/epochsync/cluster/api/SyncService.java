@@ -70,8 +70,8 @@ public interface SyncService {
    * copy while it waits. {@code parse} gets the deadline for {@link #push}, which keeps the
    * position in the queue.
    *
-   * @param team probably that of the first mutation. It only affects scheduling, and whether a slow
-   *     node refuses the push.
+   * @param team probably that of the first mutation. It only affects scheduling, and whether the
+   *     node sends the push to its leader.
    */
   <T> CompletableFuture<T> admitBulkPush(
       Caller caller,

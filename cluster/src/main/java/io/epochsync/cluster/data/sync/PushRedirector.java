@@ -10,6 +10,7 @@ import io.epochsync.core.model.TeamRef;
 import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.ErrorCode;
 import java.util.LinkedHashMap;
+import java.util.OptionalInt;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -17,12 +18,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sends the pushes that reach a slow node to their leaders, so that it neither parses nor forwards
- * them. Any node with a reduced speed does so with the bulk pushes that have to wait. A device is
- * sent away once in {@link #RETENTION_MILLIS}, so one that reaches only this node is served when it
- * returns. Owned by the event loop.
+ * them. Any node does so with the bulk pushes that wait, so a backlog moves with its leader. A
+ * device is sent away once in {@link #RETENTION_MILLIS}, so one that reaches only this node is
+ * served when it returns. Owned by the event loop.
  */
 final class PushRedirector {
   private static final long RETENTION_MILLIS = 60_000;
+
+  /** A push that starts sooner is forwarded, which costs less than a new connection. */
+  private static final long MIN_WAIT_MILLIS = 400;
 
   private record Key(String team, String user, String device) {}
 
@@ -52,13 +56,13 @@ final class PushRedirector {
         new Key(target.name(), caller.user(), caller.device()), loop.getMonotonicMillis());
     return new ApiException(
         ErrorCode.UNAVAILABLE,
-        "node " + view.getLocalNode() + " is slow, and another node leads team " + team,
+        "node " + view.getLocalNode() + " is slow or busy, and another node leads team " + team,
         view.getReplicaNodes(target.partition()).stream().map(view::getClientUrl).toList());
   }
 
   /**
    * Calls {@code enqueue} unless the push is redirected. Its deadline ends early, and the result is
-   * the redirection, if the push waits on a node with a reduced speed that does not lead its team.
+   * the redirection, if the push waits on a node that does not lead its team.
    */
   <T> CompletableFuture<T> redirectOrEnqueue(
       Caller caller,
@@ -76,24 +80,39 @@ final class PushRedirector {
                 deadline.expiryMillis(),
                 () ->
                     deadline.isAbandoned().getAsBoolean()
-                        || findRedirectedTeam(caller, team) != null))
+                        || isRedirectionDue(caller, team, deadline)))
         .exceptionallyCompose(
             failure -> {
-              ApiException lateRedirection = tryRedirectWaiting(caller, team);
+              ApiException lateRedirection =
+                  isRedirectionDue(caller, team, deadline)
+                      ? tryRedirectWaiting(caller, team)
+                      : null;
               return failedFuture(lateRedirection == null ? failure : lateRedirection);
             });
   }
 
+  private boolean isRedirectionDue(Caller caller, @Nullable String team, RequestDeadline deadline) {
+    return loop.getMonotonicMillis() - deadline.arrivalMillis() >= MIN_WAIT_MILLIS
+        && findRedirectedTeam(caller, team) != null;
+  }
+
   private @Nullable TeamRef findRedirectedTeam(Caller caller, @Nullable String team) {
-    if (team == null || caller.isAdministrator() || view.getLocalSpeed() == 1) {
+    if (team == null || caller.isAdministrator()) {
       return null;
     }
     TeamRef target = view.findCachedTeam(team);
     return target == null
-            || view.findOtherLeader(target.partition()).isEmpty()
+            || !hasLeaderAtOtherUrl(target.partition())
             || redirectionMillisByKey.containsKey(new Key(team, caller.user(), caller.device()))
         ? null
         : target;
+  }
+
+  /** Nodes behind one load balancer have the same URL. */
+  private boolean hasLeaderAtOtherUrl(int partition) {
+    OptionalInt leader = view.findOtherLeader(partition);
+    return leader.isPresent()
+        && !view.getClientUrl(leader.getAsInt()).equals(view.getClientUrl(view.getLocalNode()));
   }
 
   private void dropOldRedirections() {
