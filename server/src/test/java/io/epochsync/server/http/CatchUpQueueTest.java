@@ -233,7 +233,7 @@ class CatchUpQueueTest {
     Random random = new Random(1);
     Queue<Attempt> attempts = new PriorityQueue<>(Comparator.comparingLong(Attempt::dueMillis));
     for (int device = 0; device < 5_000; device++) {
-      long arrivalMillis = (device < 3_300 ? 0 : failoverMillis) + random.nextInt(2_000);
+      long arrivalMillis = (device < 3_300 ? 0 : failoverMillis) + random.nextLong(2_000);
       attempts.add(new Attempt(arrivalMillis, device, arrivalMillis));
     }
     Queue<Step> pushSteps = new ArrayDeque<>();
