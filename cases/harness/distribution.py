@@ -1,5 +1,6 @@
 """Builds distributions and client drivers in a cache directory. Never writes to the checkout."""
 
+import contextlib
 import fcntl
 import hashlib
 import os
@@ -12,7 +13,10 @@ DRIVER_SOURCE_DIRECTORY = Path(__file__).resolve().parent / "drivers"
 CHECKOUT = Path(__file__).resolve().parents[2]
 CACHE_DIRECTORY = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache") / "epochsync-cases"
 MAX_ENTRY_COUNT = 16
-FIRST_RELEASE_COMMIT = "94f8136bd014f3c6c175668a1204fba892a6c414"
+# The last commit whose latest feature level precedes that of the checkout.
+PREVIOUS_LEVEL_COMMIT = "c9bbec8da7975623e0c08050f4623aa7a76207ac"
+# Holds a shared lock on each cache entry that this process uses, until it exits.
+usage_locks = contextlib.ExitStack()
 
 
 def run_command(*command, **options):
@@ -31,15 +35,30 @@ def hash_files(directory, names):
     return digest.hexdigest()
 
 
-def get_cache_entry(kind, key, build_entry):
-    """Returns the directory for key, which build_entry(directory) fills on first use.
+@contextlib.contextmanager
+def lock_path(path, operation):
+    with open(path, "w") as lock_file:
+        fcntl.flock(lock_file, operation)
+        yield
 
-    Keeps the MAX_ENTRY_COUNT most recently used entries of each kind.
-    """
+
+def evict_entries(kind_directory):
+    """Deletes all but the MAX_ENTRY_COUNT most recently used entries, unless a process uses them."""
+    with lock_path(kind_directory / "eviction.lock", fcntl.LOCK_EX):
+        markers = sorted(kind_directory.glob("*/.complete"), key=os.path.getmtime)
+        for marker in markers[:-MAX_ENTRY_COUNT]:
+            usage_path = marker.parent.with_suffix(".usage")
+            with contextlib.suppress(BlockingIOError), lock_path(usage_path, fcntl.LOCK_EX | fcntl.LOCK_NB):
+                marker.unlink()
+                shutil.rmtree(marker.parent, ignore_errors=True)
+
+
+def get_cache_entry(kind, key, build_entry):
+    """Returns the directory for key, which build_entry(directory) fills on first use."""
     directory = CACHE_DIRECTORY / kind / hashlib.sha256(key.encode()).hexdigest()[:16]
     directory.parent.mkdir(parents=True, exist_ok=True)
-    with open(directory.with_suffix(".lock"), "w") as lock_file:
-        fcntl.flock(lock_file, fcntl.LOCK_EX)
+    usage_locks.enter_context(lock_path(directory.with_suffix(".usage"), fcntl.LOCK_SH))
+    with lock_path(directory.with_suffix(".lock"), fcntl.LOCK_EX):
         if not (directory / ".complete").exists():
             print(f"building {directory}", file=sys.stderr, flush=True)
             shutil.rmtree(directory, ignore_errors=True)
@@ -50,10 +69,7 @@ def get_cache_entry(kind, key, build_entry):
                 shutil.rmtree(directory, ignore_errors=True)
                 raise
         (directory / ".complete").touch()
-    markers = sorted(directory.parent.glob("*/.complete"), key=os.path.getmtime)
-    for marker in markers[:-MAX_ENTRY_COUNT]:
-        marker.unlink(missing_ok=True)
-        shutil.rmtree(marker.parent, ignore_errors=True)
+    evict_entries(directory.parent)
     return directory
 
 
@@ -87,19 +103,14 @@ def build_checkout():
     return build_sources(hash_files(CHECKOUT, names), copy_sources)
 
 
-def build_commit(commit):
-    """Returns the distribution of commit, a full ID in the history of the checkout."""
+def build_previous_level():
+    """Returns the distribution of PREVIOUS_LEVEL_COMMIT, which the history of the checkout must have."""
 
     def copy_sources(directory):
-        run_command("tar", "-x", "-C", directory, input=run_command("git", "-C", CHECKOUT, "archive", commit))
+        archive = run_command("git", "-C", CHECKOUT, "archive", PREVIOUS_LEVEL_COMMIT)
+        run_command("tar", "-x", "-C", directory, input=archive)
 
-    return build_sources(commit, copy_sources)
-
-
-def build_release():
-    """Returns the distribution and the drivers of release 0.1.0."""
-    distribution = build_commit(FIRST_RELEASE_COMMIT)
-    return distribution, build_drivers(distribution)
+    return build_sources(PREVIOUS_LEVEL_COMMIT, copy_sources)
 
 
 def find_java_home(distribution):

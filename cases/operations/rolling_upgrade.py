@@ -16,12 +16,9 @@ from datetime import datetime
 from case_support import erase_patients, start_command, wait_for_output
 from checks import assert_equal, assert_true, log_message, run_scenarios, wait_until
 from cluster import DISTRIBUTION, create_mutation
-from distribution import build_commit
+from distribution import build_previous_level
 from restorable_cluster import RestorableCluster
 
-# The full ID of the commit of the release that precedes the latest feature level. While no earlier release
-# has a level in common with the checkout, it is None, and the checkout is both releases.
-PREVIOUS_COMMIT = None
 TEAMS = ["north", "south", "east", "west"]
 TEAMS_BY_PATIENT = {f"{team}-patient": [team] for team in TEAMS} | {"shared": TEAMS[:2], "moving": TEAMS[2:3]}
 PAUSE_SECONDS = 0.1
@@ -159,6 +156,13 @@ def check_refusal(cluster, node, distribution, level):
     assert_true(f"the cluster has committed feature level {level}" in log, f"the log names no level: {log[-1500:]}")
 
 
+def list_missing_change_counts(cluster):
+    """Returns the member that level 6 adds, for the store of each team, or None where it is absent."""
+    stores = [store for team in TEAMS for store in cluster.call_admin("GET", f"teams/{team}/devices")["devices"]]
+    assert_equal(len(stores), len(TEAMS), f"number of the stores {stores}")
+    return [store.get("missingChangeCount") for store in stores]
+
+
 def roll_cluster(cluster, load, previous, archive_options):
     """Returns the process of the backup."""
     backup = start_backup(cluster, previous, archive_options, "is complete")
@@ -168,7 +172,7 @@ def roll_cluster(cluster, load, previous, archive_options):
     rebuild_node(cluster, load, 2, previous)
     status = cluster.call_admin("GET", "cluster")
     old_level, level = status["featureLevel"], status["nodes"][0]["maxFeatureLevel"]
-    assert_equal(level - old_level, int(previous != DISTRIBUTION), "distance from the level of PREVIOUS_COMMIT")
+    assert_equal(level - old_level, 1, "distance from the level of PREVIOUS_LEVEL_COMMIT")
     exit_code, output = cluster.run_cli("commit-feature-level", old_level + 1)
     assert_true(exit_code != 0 and "cannot commit" in output, f"a level that node 2 lacks was not refused: {output}")
 
@@ -181,19 +185,21 @@ def roll_cluster(cluster, load, previous, archive_options):
     backup.wait()
     backup = start_backup(cluster, DISTRIBUTION, archive_options, "Resuming backup")
 
+    assert_equal(list_missing_change_counts(cluster), [None] * len(TEAMS), "missingChangeCount before the commit")
     log_message(f"level {level} is committed while node 2 is down")
     stop_node(cluster, 2)
     exit_code, output = cluster.run_cli("commit-feature-level", level)
     assert_equal(exit_code, 0, f"exit code of the commit ({output})")
     load.wait_for_progress()
-    if level > old_level:
-        check_refusal(cluster, 2, previous, level)
+    has_counts = wait_until(lambda: None not in list_missing_change_counts(cluster), 60)
+    assert_true(has_counts, "a store has no missingChangeCount 60 s after the commit")
+    check_refusal(cluster, 2, previous, level)
     start_node(cluster, load, 2, DISTRIBUTION)
-    if level > old_level:
-        stop_node(cluster, 0)
-        check_refusal(cluster, 0, previous, level)
-        start_node(cluster, load, 0, DISTRIBUTION)
+    stop_node(cluster, 0)
+    check_refusal(cluster, 0, previous, level)
+    start_node(cluster, load, 0, DISTRIBUTION)
     assert_equal(cluster.call_admin("GET", "cluster")["featureLevel"], level, "featureLevel")
+    assert_true(None not in list_missing_change_counts(cluster), "a store has lost its missingChangeCount")
     return backup
 
 
@@ -208,7 +214,7 @@ def wait_for_archive(cluster, archive_options):
 
 
 def check_upgrade():
-    previous = build_commit(PREVIOUS_COMMIT) if PREVIOUS_COMMIT else DISTRIBUTION
+    previous = build_previous_level()
     with RestorableCluster(node_count=3, replica_count=3, distribution=previous) as cluster:
         token = cluster.create_teams(TEAMS, "nurse")
         cluster.assign_patients(TEAMS_BY_PATIENT)

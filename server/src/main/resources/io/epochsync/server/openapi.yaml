@@ -1637,7 +1637,7 @@ components:
         next: {type: [string, "null"]}
     Device:
       type: object
-      required: [team, user, device, store, client, lastSyncAt]
+      required: [team, user, device, store, client, lastSyncAt, missingChangeCount]
       properties:
         team: {$ref: "#/components/schemas/Id"}
         user: {$ref: "#/components/schemas/IdentityId"}
@@ -1645,6 +1645,11 @@ components:
         store: {type: [string, "null"]}
         client: {type: [string, "null"], description: The Epochsync-Client header of the last pull.}
         lastSyncAt: {$ref: "#/components/schemas/Time"}
+        missingChangeCount:
+          type: [integer, "null"]
+          description: >-
+            The changes of the team that followed the store's cursor at lastSyncAt. Null for a pull
+            without a valid cursor, during a resync of the team, and before feature level 6.
     AwaitingWrites:
       type: object
       required: [count, held]

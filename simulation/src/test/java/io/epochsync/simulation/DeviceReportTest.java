@@ -42,6 +42,7 @@ final class DeviceReportTest {
 
     assertThat(scenario.cluster.getWallMillis() - listStores().getFirst().timeMillis())
         .isLessThan(300_000);
+    assertThat(listStores().getFirst().missingChangeCount()).isZero();
   }
 
   @Test

@@ -85,6 +85,10 @@ final class ReleasedDataIT {
           "no replica waits or has diverged",
           () -> admin.readJson("status").get("isSettled").asBoolean());
       assertThat(admin.runSuccessfully("status")).contains("feature level: 5");
+      admin.runSuccessfully("commit-feature-level 6");
+      assertThat(admin.runSuccessfully("status")).contains("feature level: 6");
+      assertRetriesAreDuplicates(cluster, fixture.writes());
+      assertResponsesOnEveryNode(cluster, charts);
     }
   }
 

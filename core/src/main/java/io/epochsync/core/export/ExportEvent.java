@@ -102,7 +102,12 @@ public sealed interface ExportEvent {
 
   /** A row of a team's device registry. The kind {@code TEAM_REMOVED} deletes the row. */
   @Tag(0x180B)
-  record DeviceStore(DeviceSync sync) implements ExportEvent {}
+  record DeviceStore(DeviceSync sync) implements ExportEvent {
+    /** A restore resyncs every store, so exports and backups keep the format of level 5. */
+    public static DeviceStore ofRow(DeviceSync row) {
+      return new DeviceStore(row.withMissingChangeCount(null));
+    }
+  }
 
   /** The settings of a team in a snapshot. */
   @Tag(0x09C0)

@@ -144,7 +144,7 @@ public final class ExportLog extends Persistent
   }
 
   public void onStoreChanged(DeviceSync row) {
-    append(new ExportEvent.DeviceStore(row));
+    append(ExportEvent.DeviceStore.ofRow(row));
   }
 
   /** Hides {@code records} of {@code patient}, or the whole patient if there are none. */

@@ -23,8 +23,11 @@ public final class FeatureLevel {
   /** The first level from which an upgrade needs no stop of the cluster. */
   public static final int ROLLING_UPGRADES = 5;
 
+  /** The device registry has the number of changes that each store lacked at its last pull. */
+  public static final int MISSING_CHANGE_COUNTS = 6;
+
   /** The highest level that this release can apply. Writers use the committed level instead. */
-  public static final int LATEST = ROLLING_UPGRADES;
+  public static final int LATEST = MISSING_CHANGE_COUNTS;
 
   private FeatureLevel() {}
 

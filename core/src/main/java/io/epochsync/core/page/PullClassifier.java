@@ -7,6 +7,7 @@ import io.epochsync.core.team.DeviceSync;
 import io.epochsync.core.team.DeviceSync.Kind;
 import io.epochsync.core.team.DeviceSync.Sender;
 import io.epochsync.core.team.Team;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Decides what a pull proves about the store that has sent it. */
@@ -43,6 +44,30 @@ public final class PullClassifier {
         timeMillis,
         sender.store(),
         sender.client(),
-        sender.uploadPatients().stream().map(String::hashCode).toList());
+        sender.uploadPatients().stream().map(String::hashCode).toList(),
+        position instanceof StartPosition.At(Cursor cursor) && partition.hasInHistory(cursor)
+            ? countMissingChanges(team, position)
+            : null);
+  }
+
+  /** Describes a stream that has sent its pages up to {@code position}. It confirms no removal. */
+  public static DeviceSync describeOpenStream(
+      Team team, Sender sender, StartPosition position, long timeMillis) {
+    return new DeviceSync(
+        team.getName(),
+        sender.reader(),
+        Kind.CONFIRMED,
+        0,
+        timeMillis,
+        sender.store(),
+        sender.client(),
+        List.of(),
+        countMissingChanges(team, position));
+  }
+
+  private static @Nullable Long countMissingChanges(Team team, StartPosition position) {
+    return position instanceof StartPosition.At(Cursor cursor) && cursor.scan() == null
+        ? Long.valueOf(Math.max(0, team.getFeed().getHeadOffset() - cursor.offset()))
+        : null;
   }
 }

@@ -38,6 +38,7 @@ import io.epochsync.core.store.StateCaches;
 import io.epochsync.core.store.Store;
 import io.epochsync.core.store.Table;
 import io.epochsync.core.team.BuildCache;
+import io.epochsync.core.team.DeviceSync;
 import io.epochsync.core.team.Team;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -373,6 +374,10 @@ public final class Partition {
         addImportFanOut(call.submit(), reservation);
         yield call;
       }
+      // The sender can have learned of a committed level before this leader.
+      case Command.RecordPulls(List<DeviceSync> syncs) ->
+          new Command.RecordPulls(
+              syncs.stream().map(sync -> sync.limitToLevel(writeLevel)).toList());
       default -> redacted;
     };
   }

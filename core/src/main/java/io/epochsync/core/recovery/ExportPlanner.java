@@ -167,7 +167,7 @@ public record ExportPlanner(Partition state, ExportCursor cursor, int maxBytes, 
             .map(
                 sync ->
                     new Item(
-                        new ExportEvent.DeviceStore(sync),
+                        ExportEvent.DeviceStore.ofRow(sync),
                         new ExportCursor.Key(sync.team(), sync.formatPosition(), 0, 0)))
             .forEach(items::add);
       }

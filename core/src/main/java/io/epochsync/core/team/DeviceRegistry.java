@@ -82,6 +82,7 @@ public final class DeviceRegistry {
         || computeEpoch(known, sync) > known.accessEpoch()
         || !selectUploadHashes(known, sync).equals(known.uploadHashes())
         || sync.timeMillis() - known.timeMillis() >= SYNC_TIME_RESOLUTION_MILLIS
+        || (sync.hasCaughtUp() && !known.hasCaughtUp())
         || !Objects.equals(known.client(), sync.client());
   }
 
@@ -103,7 +104,8 @@ public final class DeviceRegistry {
                 row.timeMillis(),
                 row.store(),
                 row.client(),
-                row.uploadHashes())));
+                row.uploadHashes(),
+                null)));
   }
 
   /**
@@ -145,7 +147,8 @@ public final class DeviceRegistry {
                   Math.max(known.timeMillis(), sync.timeMillis()),
                   known.store(),
                   sync.client(),
-                  selectUploadHashes(known, sync));
+                  selectUploadHashes(known, sync),
+                  (sync.timeMillis() >= known.timeMillis() ? sync : known).missingChangeCount());
       devices.put(createValue(row));
       changedRows.add(row);
     }

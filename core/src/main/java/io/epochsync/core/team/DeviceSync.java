@@ -1,6 +1,7 @@
 package io.epochsync.core.team;
 
 import io.epochsync.core.model.Author;
+import io.epochsync.core.model.FeatureLevel;
 import io.epochsync.core.model.RecordCodec;
 import io.epochsync.protocol.ByteReader;
 import io.epochsync.protocol.ByteWriter;
@@ -17,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * @param client the name and version of the client library, or null if it sends none
  * @param uploadHashes the hash codes of the patients whose attachments the store has yet to upload.
  *     It has confirmed no removal of theirs.
+ * @param missingChangeCount the changes of the feed that followed the store's cursor at {@code
+ *     timeMillis}. It is null without a cursor of this history, during a resync of the team, and
+ *     before {@link FeatureLevel#MISSING_CHANGE_COUNTS}.
  */
 public record DeviceSync(
     String team,
@@ -26,12 +30,19 @@ public record DeviceSync(
     long timeMillis,
     @Nullable String store,
     @Nullable String client,
-    List<Integer> uploadHashes)
+    List<Integer> uploadHashes,
+    @Nullable Long missingChangeCount)
     implements RecordCodec.SelfEncoding {
   public static final Function<ByteReader, DeviceSync> DECODER = DeviceSync::read;
 
   /** Is added to the stored ordinal of the kind if {@code uploadHashes} follows. */
   private static final int UPLOAD_FLAG = 64;
+
+  /** Is added if {@code missingChangeCount} follows. Level 5 refuses it as an unknown kind. */
+  private static final int COUNT_FLAG = 32;
+
+  /** A store that follows its team lacks fewer changes than this at a pull. */
+  private static final long MIN_CATCH_UP_CHANGE_COUNT = 1_000;
 
   private static final RecordCodec<Author> AUTHOR_CODEC = RecordCodec.of(Author.class);
   private static final Kind[] KINDS = Kind.values();
@@ -44,7 +55,7 @@ public record DeviceSync(
       long timeMillis,
       @Nullable String store,
       @Nullable String client) {
-    this(team, reader, kind, accessEpoch, timeMillis, store, client, List.of());
+    this(team, reader, kind, accessEpoch, timeMillis, store, client, List.of(), null);
   }
 
   /** A pull as it was logged before feature level 3. */
@@ -92,19 +103,20 @@ public record DeviceSync(
   private static DeviceSync read(ByteReader reader) {
     String team = reader.readString();
     Author author = AUTHOR_CODEC.read(reader);
-    int tag = reader.readBoundedInt(UPLOAD_FLAG + KINDS.length - 1);
-    if (tag % UPLOAD_FLAG >= KINDS.length) {
+    int tag = reader.readBoundedInt(UPLOAD_FLAG + COUNT_FLAG + KINDS.length - 1);
+    if (tag % COUNT_FLAG >= KINDS.length) {
       throw new MalformedDataException("unknown kind " + tag + " of a device's sync");
     }
     return new DeviceSync(
         team,
         author,
-        KINDS[tag % UPLOAD_FLAG],
+        KINDS[tag % COUNT_FLAG],
         reader.readVarint(),
         reader.readVarint(),
         readNullableString(reader),
         readNullableString(reader),
-        tag < UPLOAD_FLAG ? List.of() : reader.readList(ByteReader::readInt));
+        (tag & UPLOAD_FLAG) == 0 ? List.of() : reader.readList(ByteReader::readInt),
+        (tag & COUNT_FLAG) == 0 ? null : Long.valueOf(reader.readVarint()));
   }
 
   /** A row of feature level 2 ends before the store. */
@@ -116,13 +128,19 @@ public record DeviceSync(
   public void write(ByteWriter writer) {
     AUTHOR_CODEC.write(reader, writer.writeString(team));
     writer
-        .writeVarint(kind.ordinal() + (uploadHashes.isEmpty() ? 0 : UPLOAD_FLAG))
+        .writeVarint(
+            kind.ordinal()
+                + (uploadHashes.isEmpty() ? 0 : UPLOAD_FLAG)
+                + (missingChangeCount == null ? 0 : COUNT_FLAG))
         .writeVarint(accessEpoch)
         .writeVarint(timeMillis);
     writeNullableString(store, writer);
     writeNullableString(client, writer);
     if (!uploadHashes.isEmpty()) {
       writer.writeList(uploadHashes, (hash, output) -> output.writeInt(hash));
+    }
+    if (missingChangeCount != null) {
+      writer.writeVarint(missingChangeCount);
     }
   }
 
@@ -148,7 +166,30 @@ public record DeviceSync(
   }
 
   DeviceSync withoutStore() {
-    return new DeviceSync(team, reader, kind, accessEpoch, timeMillis, null, client, uploadHashes);
+    return new DeviceSync(
+        team,
+        reader,
+        kind,
+        accessEpoch,
+        timeMillis,
+        null,
+        client,
+        uploadHashes,
+        missingChangeCount);
+  }
+
+  public DeviceSync withMissingChangeCount(@Nullable Long count) {
+    return new DeviceSync(
+        team, reader, kind, accessEpoch, timeMillis, store, client, uploadHashes, count);
+  }
+
+  /** Returns this sync without the components that {@code featureLevel} cannot decode. */
+  public DeviceSync limitToLevel(int featureLevel) {
+    return featureLevel >= FeatureLevel.MISSING_CHANGE_COUNTS ? this : withMissingChangeCount(null);
+  }
+
+  boolean hasCaughtUp() {
+    return missingChangeCount != null && missingChangeCount < MIN_CATCH_UP_CHANGE_COUNT;
   }
 
   /** Returns false if the store has removed the team. */

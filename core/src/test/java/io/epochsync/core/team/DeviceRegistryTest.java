@@ -6,10 +6,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochsync.core.command.Command;
 import io.epochsync.core.cursor.StartPosition;
+import io.epochsync.core.export.ExportEvent;
+import io.epochsync.core.model.FeatureLevel;
 import io.epochsync.core.page.PullClassifier;
+import io.epochsync.core.partition.Reservation;
+import io.epochsync.core.store.Prefetch;
+import io.epochsync.core.testing.CountingQuota;
 import io.epochsync.core.testing.TestCluster;
 import io.epochsync.core.testing.TestReader;
 import io.epochsync.core.testing.TestReplica;
+import io.epochsync.protocol.Operation;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -180,6 +186,73 @@ final class DeviceRegistryTest {
         .forEach(index -> recordPull("store" + index, false, new StartPosition.Beginning()));
 
     assertThat(reloadEpochs()).hasSize(257);
+  }
+
+  @Test
+  void storesTheMissingChangeCountOfTheLatestPull() {
+    cluster.assignPatient("p1", NORTH);
+    recordPull(new StartPosition.Beginning());
+    assertThat(reloadRow().missingChangeCount()).isNull();
+    reader.pullAll();
+    writeChanges(3);
+    DeviceSync earlierPull = describePull(STORE, false, new StartPosition.At(reader.getCursor()));
+    cluster.commitCommand(NORTH.partition(), new Command.RecordPulls(List.of(earlierPull)));
+    assertThat(reloadRow().missingChangeCount()).isEqualTo(3);
+
+    cluster.advanceTime(10);
+    reader.pullAll();
+    recordPull(new StartPosition.At(reader.getCursor()));
+    cluster.commitCommand(NORTH.partition(), new Command.RecordPulls(List.of(earlierPull)));
+    assertThat(reloadRow().missingChangeCount()).isZero();
+  }
+
+  @Test
+  void endOfACatchUpIsSignificantButNotEachPageOrPoll() {
+    DeviceSync pull = describePull(STORE, false, new StartPosition.Beginning());
+    DeviceRegistry registry = cluster.getTeam(NORTH).getDeviceRegistry();
+    cluster.commitCommand(
+        NORTH.partition(), new Command.RecordPulls(List.of(pull.withMissingChangeCount(9_000L))));
+    assertThat(registry.isSignificant(pull.withMissingChangeCount(4_000L))).isFalse();
+    assertThat(registry.isSignificant(pull.withMissingChangeCount(20L))).isTrue();
+
+    cluster.commitCommand(
+        NORTH.partition(), new Command.RecordPulls(List.of(pull.withMissingChangeCount(20L))));
+    assertThat(registry.isSignificant(pull.withMissingChangeCount(0L))).isFalse();
+  }
+
+  @Test
+  void entriesOfLevel5AndExportsHaveNoMissingChangeCount() {
+    DeviceSync plain = describePull(STORE, false, new StartPosition.Beginning());
+    DeviceSync counted = plain.withMissingChangeCount(7L);
+
+    assertThat(
+            replica
+                .getPartition()
+                .prepareCommand(
+                    new Command.RecordPulls(List.of(counted)),
+                    FeatureLevel.ROLLING_UPGRADES,
+                    cluster.getTimeMillis(),
+                    new Reservation(new CountingQuota()),
+                    new Prefetch()))
+        .isEqualTo(new Command.RecordPulls(List.of(plain)));
+    assertThat(ExportEvent.DeviceStore.ofRow(counted).sync()).isEqualTo(plain);
+  }
+
+  private void writeChanges(int count) {
+    for (int index = 0; index < count; index++) {
+      cluster.writeRecords(
+          NORTH, "p1", Operation.create("visit-" + index, TestCluster.createField("note", "text")));
+    }
+  }
+
+  private DeviceSync reloadRow() {
+    reloadEpochs();
+    return cluster
+        .getTeam(NORTH)
+        .getDeviceRegistry()
+        .streamDevicesAfter("")
+        .findFirst()
+        .orElseThrow();
   }
 
   private void recordPull(StartPosition position) {

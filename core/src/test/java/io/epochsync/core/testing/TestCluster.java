@@ -127,7 +127,7 @@ public final class TestCluster {
   /** Commits {@code command}, with the leader's decision if it is a review or a delivery. */
   public CommandResult commitCommand(int partition, Command command) {
     boolean needsDecision =
-        featureLevel == FeatureLevel.LATEST
+        featureLevel >= FeatureLevel.ROLLING_UPGRADES
             && (command instanceof Command.Review || command instanceof Command.Deliver);
     return commitEntry(
             partition,

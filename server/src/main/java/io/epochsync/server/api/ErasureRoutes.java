@@ -127,6 +127,7 @@ final class ErasureRoutes {
         .put("device", sync.reader().device())
         .put("store", sync.store())
         .put("client", sync.client())
-        .put("lastSyncAt", Documents.formatTime(sync.timeMillis()));
+        .put("lastSyncAt", Documents.formatTime(sync.timeMillis()))
+        .put("missingChangeCount", sync.missingChangeCount());
   }
 }

@@ -5,7 +5,7 @@ import { renderTable } from './view.js';
 
 /**
  * @typedef {{team: string, user: string, device: string, store?: string | null,
- *   client?: string | null, lastSyncAt?: string | null}} Device
+ *   client?: string | null, lastSyncAt?: string | null, missingChangeCount?: number | null}} Device
  */
 
 /**
@@ -28,6 +28,7 @@ export function renderDevices(caption, devices) {
         Device: ({ device }) => device,
         Client: ({ client }) => client || 'unknown',
         'Last sync': ({ lastSyncAt }) => formatTime(lastSyncAt),
+        'Changes missing then': ({ missingChangeCount }) => String(missingChangeCount ?? 'unknown'),
       },
     )}`;
 }

@@ -149,12 +149,16 @@ public final class DeviceConfirmations {
       PartitionReplica replica, String teamName, DeviceSync.Sender sender, StartPosition position) {
     Partition state = replica.getState();
     Team team = state.findTeam(teamName);
-    DeviceSync sync =
+    DeviceSync pull =
         team == null
             ? null
             : PullClassifier.describePull(state, team, sender, position, loop.getWallMillis());
+    if (team == null || pull == null) {
+      return completedFuture(null);
+    }
+    DeviceSync sync = pull.limitToLevel(replica.getWriteLevel());
     // A removal can follow a first pull that the registry does not have yet.
-    if (team == null || sync == null || (sync.hasCopy() && !mayBeSignificant(state, team, sync))) {
+    if (sync.hasCopy() && !mayBeSignificant(state, team, sync)) {
       return completedFuture(null);
     }
     if (sync.kind() == DeviceSync.Kind.REMOVAL_CONFIRMED) {
@@ -169,17 +173,12 @@ public final class DeviceConfirmations {
     return bufferPull(replica, sync, mustWait);
   }
 
-  /** Notes that the stream of {@code sender} still receives pages. That confirms no removal. */
-  public void recordOpenStream(PartitionReplica replica, Team team, DeviceSync.Sender sender) {
+  /** Notes that the stream of {@code sender} still receives pages, and is at {@code position}. */
+  public void recordOpenStream(
+      PartitionReplica replica, Team team, DeviceSync.Sender sender, StartPosition position) {
     DeviceSync sync =
-        new DeviceSync(
-            team.getName(),
-            sender.reader(),
-            DeviceSync.Kind.CONFIRMED,
-            0,
-            loop.getWallMillis(),
-            sender.store(),
-            sender.client());
+        PullClassifier.describeOpenStream(team, sender, position, loop.getWallMillis())
+            .limitToLevel(replica.getWriteLevel());
     if (mayBeSignificant(replica.getState(), team, sync)) {
       bufferPull(replica, sync, false);
     }

@@ -291,7 +291,7 @@ final class PullSession implements GatedTransmission.Sender {
     }
     if (!hasExpired && loop.getMonotonicMillis() - lastRecordedMillis >= RECORD_INTERVAL_MILLIS) {
       lastRecordedMillis = loop.getMonotonicMillis();
-      devices.recordOpenStream(replica, team, createSender());
+      devices.recordOpenStream(replica, team, createSender(), position);
     }
     PagePlan plan = state.store.findLoaded(() -> planner.planNextPage(team, position, hasExpired));
     if (plan == null) {
