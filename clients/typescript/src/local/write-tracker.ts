@@ -14,7 +14,7 @@ import { applyWriteEvent, isHeldOrDiscarded, isRetained, isStoredOnServer } from
 import type { DeletionCause, WithdrawalOutcome, WriteEvent } from './write-state.js';
 
 /** A mutation as it was at the request, and the server's answer for it. */
-export interface Answer<Result> {
+export interface WriteResponse<Result> {
   readonly mutation: QueuedMutation;
   readonly result: Result;
 }
@@ -153,7 +153,7 @@ export class WriteTracker {
   }
 
   /** Stores the results of a push. */
-  recordResults(answers: readonly Answer<MutationResult>[]): void {
+  recordResults(answers: readonly WriteResponse<MutationResult>[]): void {
     const resolved = answers.filter(({ mutation: { key, team }, result }) => {
       const mutation = this.queue.get(key);
       if (!mutation || mutation.result || result.status === 'retry') {
@@ -204,12 +204,12 @@ export class WriteTracker {
 
   /** Stores the answers of a status call. */
   recordStatuses(
-    answers: readonly Answer<WriteStatus>[],
+    answers: readonly WriteResponse<WriteStatus>[],
     accessiblePatients: ReadonlySet<string>,
   ): void {
     const restoredPatients = new Set<string>();
-    const released: Answer<WriteStatus>[] = [];
-    const lost: Answer<WriteStatus>[] = [];
+    const released: WriteResponse<WriteStatus>[] = [];
+    const lost: WriteResponse<WriteStatus>[] = [];
     for (const answer of answers) {
       const { mutation: requested, result } = answer;
       let mutation = this.queue.getWithRetained(requested.key);
@@ -448,7 +448,7 @@ export class WriteTracker {
   }
 
   /** Puts the versions of the applied writes among `answers` into the `after` of their dependents. */
-  private recordAcknowledgements(answers: readonly Answer<WriteStatus>[]): void {
+  private recordAcknowledgements(answers: readonly WriteResponse<WriteStatus>[]): void {
     const versions = new Map<string, number>();
     for (const { mutation, result } of answers) {
       if (result.status === 'applied' && result.version !== undefined) {
@@ -587,12 +587,12 @@ export function createPurgeCheck(answer: WriteStatus | undefined): (record: stri
     answer?.reason === 'purged' || answer?.reason === 'write_purged' || records.has(record);
 }
 
-export function isDependencyLost({ result }: Answer<MutationResult>): boolean {
+export function isDependencyLost({ result }: WriteResponse<MutationResult>): boolean {
   return result.status === 'retry' && result.reason === 'dependency_lost';
 }
 
 /** Returns whether the server lacks the key of an applied write, and cannot have forgotten it. */
-function isAppliedWriteLost({ mutation, result }: Answer<WriteStatus>): boolean {
+function isAppliedWriteLost({ mutation, result }: WriteResponse<WriteStatus>): boolean {
   return (
     mutation.result?.status === 'applied' && result.status === 'unknown' && !result.mayHaveExpired
   );
@@ -600,7 +600,7 @@ function isAppliedWriteLost({ mutation, result }: Answer<WriteStatus>): boolean 
 
 /** Returns whether `answer` says that the device may no longer see the patient of an answered write. */
 export function confirmsLoss(
-  { mutation, result }: Answer<WriteStatus>,
+  { mutation, result }: WriteResponse<WriteStatus>,
   accessiblePatients: ReadonlySet<string>,
 ): boolean {
   return (
@@ -608,6 +608,6 @@ export function confirmsLoss(
   );
 }
 
-function collectPatients(answers: readonly Answer<unknown>[]): Set<string> {
+function collectPatients(answers: readonly WriteResponse<unknown>[]): Set<string> {
   return new Set(answers.map(({ mutation }) => mutation.patient));
 }

@@ -1,7 +1,7 @@
 import { abortWithReason, getAbortReason, throwIfAborted } from '../abort.js';
 import { isSecureUrl } from '../config.js';
 import { ApiError, MalformedDataError, NetworkError, TokenError } from '../errors.js';
-import type { Answer } from '../local/write-tracker.js';
+import type { WriteResponse } from '../local/write-tracker.js';
 import { awaitWithTimeout, runAsPromise } from '../promises.js';
 import { CHUNK_BYTES, CHUNK_MEDIA_TYPE } from '../protocol/attachment.js';
 import type { AttachmentAddress } from '../protocol/attachment.js';
@@ -104,7 +104,7 @@ export class Transport {
     body: Uint8Array<ArrayBuffer>,
     history: string | undefined,
     token: string | undefined,
-  ): Promise<Answer<MutationResult>[]> {
+  ): Promise<WriteResponse<MutationResult>[]> {
     const { uploadMillis } = batch;
     const request = {
       baseUrl,
@@ -129,7 +129,7 @@ export class Transport {
     baseUrl: string,
     batch: RequestBatch,
     body: string,
-  ): Promise<{ answers: Answer<WriteStatus>[]; accessiblePatients: Set<string> }> {
+  ): Promise<{ answers: WriteResponse<WriteStatus>[]; accessiblePatients: Set<string> }> {
     const request = { baseUrl, path: 'writes/status', body, uploadMillis: batch.uploadMillis };
     const text = await readText(this.send(request));
     const results = parseObjects(text, 'results');
@@ -519,7 +519,7 @@ function pairResults<Result extends WriteStatus>(
   path: string,
   { mutations }: RequestBatch,
   results: readonly Result[],
-): Answer<Result>[] {
+): WriteResponse<Result>[] {
   if (results.length !== mutations.length) {
     throw new MalformedDataError(
       `${path} has ${results.length} results, expected ${mutations.length}`,

@@ -81,7 +81,7 @@ final class Replacements {
     context.store.runUpdate(
         () -> {
           writeQueue.replaceWrite(
-              write, write.applyEvent(new WriteEvent.WithdrawalAnswer(isRefused)));
+              write, write.applyEvent(new WriteEvent.WithdrawalResponse(isRefused)));
           if (outcome == WithdrawalOutcome.WITHDRAWN && replaced != null) {
             writeQueue.dismissWrite(replaced);
           }

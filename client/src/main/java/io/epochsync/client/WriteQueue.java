@@ -179,7 +179,7 @@ final class WriteQueue {
                   replaceWrite(
                       write,
                       purges.excludeOperations(
-                          write.applyEvent(new WriteEvent.PushAnswer(result, ownsVersion))));
+                          write.applyEvent(new WriteEvent.PushResponse(result, ownsVersion))));
                   patients.add(write.mutation().patient());
                   LocalWrite answered = store.getWrites().getWriteOrRetained(sequence);
                   if (isDelayed && answered != null && answered.hasStatus(Status.APPLIED)) {
@@ -586,7 +586,8 @@ final class WriteQueue {
     // The status of a write that was queued at the time of the call is older than its push result.
     if (requested.isHeldOrDiscarded() && write.isHeldOrDiscarded() && result != null) {
       // Only a page shows a released write, because its version can be above those of later writes.
-      updated = retainedWrites.markRetained(write.applyEvent(new WriteEvent.StatusAnswer(result)));
+      updated =
+          retainedWrites.markRetained(write.applyEvent(new WriteEvent.StatusResponse(result)));
     }
     if (!status.needsRetry()
         && write.purgeCheck().stateCount() == requested.purgeCheck().stateCount()) {

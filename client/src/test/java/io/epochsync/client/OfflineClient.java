@@ -52,7 +52,7 @@ final class OfflineClient implements AutoCloseable {
   /** Deletes the rows of the queued or applied {@code writes}, and requests no erasure. */
   void deleteAsApplied(List<LocalWrite> writes) {
     WriteEvent answer =
-        new WriteEvent.PushAnswer(MutationResult.applied(1, false, List.of()), true);
+        new WriteEvent.PushResponse(MutationResult.applied(1, false, List.of()), true);
     context.store.runUpdate(
         () ->
             writes.forEach(

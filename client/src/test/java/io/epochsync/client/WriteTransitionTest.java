@@ -71,9 +71,9 @@ final class WriteTransitionTest {
   private static WriteEvent parseEvent(String name) {
     String[] parts = name.split(":");
     return switch (parts[0]) {
-      case "withdrawal" -> new WriteEvent.WithdrawalAnswer(parts[1].equals("refused"));
-      case "push" -> new WriteEvent.PushAnswer(RESULTS.get(parts[1]), true);
-      case "status" -> new WriteEvent.StatusAnswer(RESULTS.get(parts[1]));
+      case "withdrawal" -> new WriteEvent.WithdrawalResponse(parts[1].equals("refused"));
+      case "push" -> new WriteEvent.PushResponse(RESULTS.get(parts[1]), true);
+      case "status" -> new WriteEvent.StatusResponse(RESULTS.get(parts[1]));
       case "retention" -> new WriteEvent.Retention(2);
       case "reopening" -> new WriteEvent.Reopening();
       case "replay" -> new WriteEvent.Replay();

@@ -50,8 +50,8 @@ final class AdminLoad {
   private final AtomicLong sourceVersion = new AtomicLong();
   private final Map<String, Request> supersededRequests = new ConcurrentHashMap<>();
 
-  /** A final answer. A refusal has the {@code end} {@link HistoryEntry#NEVER}. */
-  record Answer(long start, long end, JsonNode body) {
+  /** A final response. A refusal has the {@code end} {@link HistoryEntry#NEVER}. */
+  record TimedResponse(long start, long end, JsonNode body) {
     boolean isRefusal() {
       return end == HistoryEntry.NEVER;
     }
@@ -85,7 +85,8 @@ final class AdminLoad {
             HttpMethod.PUT,
             "patients/" + patient + "/teams",
             Map.of("teams", teams, "sourceVersion", sourceVersion.incrementAndGet()));
-    recordCall(request, answer -> new Assignment(answer.start, answer.end, patient, teams), 409);
+    recordCall(
+        request, response -> new Assignment(response.start, response.end, patient, teams), 409);
     repeatSupersededCall(request);
   }
 
@@ -95,7 +96,8 @@ final class AdminLoad {
             isMember ? HttpMethod.PUT : HttpMethod.DELETE,
             "teams/" + team + "/members/" + user,
             Map.of("sourceVersion", sourceVersion.incrementAndGet()));
-    recordCall(request, answer -> new Membership(answer.start, answer.end, user, team, isMember));
+    recordCall(
+        request, response -> new Membership(response.start, response.end, user, team, isMember));
     repeatSupersededCall(request);
   }
 
@@ -106,7 +108,7 @@ final class AdminLoad {
     recordCall(
         createRequest(
             HttpMethod.DELETE, "users/" + device.user() + "/devices/" + device.id(), Map.of()),
-        answer -> new DeviceRevocation(answer.start, answer.end, device));
+        response -> new DeviceRevocation(response.start, response.end, device));
     caller.sleepMillis(DEVICE_REPLACEMENT_DELAY_MILLIS);
     population.replaceDevice(tablet);
   }
@@ -152,14 +154,15 @@ final class AdminLoad {
   }
 
   void readPatient(String patient) {
-    Answer answer = sendCall(createRequest(HttpMethod.GET, "patients/" + patient, Map.of()), 404);
+    TimedResponse response =
+        sendCall(createRequest(HttpMethod.GET, "patients/" + patient, Map.of()), 404);
     caller.recordEntry(
         new PatientRead(
-            answer.start,
+            response.start,
             caller.getMicros(),
             patient,
-            answer.body.path("version").asLong(PatientRead.NOT_FOUND),
-            PageEvent.parseEdits(answer.body)));
+            response.body.path("version").asLong(PatientRead.NOT_FOUND),
+            PageEvent.parseEdits(response.body)));
   }
 
   Set<String> listHeldKeys() {
@@ -206,7 +209,7 @@ final class AdminLoad {
   private void sendPurge(String patient, String record, Map<String, ?> body) {
     recordCall(
         createRequest(HttpMethod.POST, "purges", body),
-        answer -> new Purge(answer.start, answer.end, patient, record));
+        response -> new Purge(response.start, response.end, patient, record));
   }
 
   /**
@@ -228,24 +231,27 @@ final class AdminLoad {
   }
 
   void recordCall(
-      Request request, Function<Answer, HistoryEntry> entryFactory, int... refusalStatuses) {
+      Request request, Function<TimedResponse, HistoryEntry> entryFactory, int... refusalStatuses) {
     observeCall(
         () -> sendCall(request, refusalStatuses),
-        answer -> caller.recordEntry(entryFactory.apply(answer)));
+        response -> caller.recordEntry(entryFactory.apply(response)));
   }
 
-  /** Runs {@code recorder} also without a final answer, because the call can still take effect. */
-  Answer observeCall(Supplier<Answer> call, Consumer<Answer> recorder) {
-    Answer answer = new Answer(caller.getMicros(), HistoryEntry.NEVER, MissingNode.getInstance());
+  /**
+   * Runs {@code recorder} also without a final response, because the call can still take effect.
+   */
+  TimedResponse observeCall(Supplier<TimedResponse> call, Consumer<TimedResponse> recorder) {
+    TimedResponse response =
+        new TimedResponse(caller.getMicros(), HistoryEntry.NEVER, MissingNode.getInstance());
     try {
-      answer = call.get();
-      return answer;
+      response = call.get();
+      return response;
     } finally {
-      recorder.accept(answer);
+      recorder.accept(response);
     }
   }
 
-  Answer sendCall(Request request, int... refusalStatuses) {
+  TimedResponse sendCall(Request request, int... refusalStatuses) {
     long start = caller.getMicros();
     Response response = caller.sendCall(request);
     Problem problem = response.problem();
@@ -253,7 +259,7 @@ final class AdminLoad {
         && IntStream.of(refusalStatuses).noneMatch(status -> status == problem.status())) {
       throw new IllegalStateException(request.method() + " " + request.path() + " got " + problem);
     }
-    return new Answer(
+    return new TimedResponse(
         start,
         problem == null ? response.receivedMicros() : HistoryEntry.NEVER,
         ClusterCaller.parseJson(response.body()));

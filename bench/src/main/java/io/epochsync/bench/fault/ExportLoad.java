@@ -1,7 +1,7 @@
 package io.epochsync.bench.fault;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.epochsync.bench.fault.AdminLoad.Answer;
+import io.epochsync.bench.fault.AdminLoad.TimedResponse;
 import io.epochsync.bench.fault.HistoryEntry.ExportCatchUp;
 import io.epochsync.bench.fault.HistoryEntry.ExportExpiry;
 import io.epochsync.bench.fault.HistoryEntry.ExportPage;
@@ -73,39 +73,41 @@ final class ExportLoad {
   }
 
   private void startSnapshot() {
-    Answer answer = admin.sendCall(admin.createRequest(HttpMethod.POST, "export", Map.of()));
-    streams = answer.body().path("streams").valueStream().map(StreamPosition::new).toList();
+    TimedResponse response =
+        admin.sendCall(admin.createRequest(HttpMethod.POST, "export", Map.of()));
+    streams = response.body().path("streams").valueStream().map(StreamPosition::new).toList();
     hasStateByPatient.clear();
-    snapshotStart = answer.end();
+    snapshotStart = response.end();
     isExpired = false;
-    caller.recordEntry(new ExportStart(answer.start(), answer.end()));
+    caller.recordEntry(new ExportStart(response.start(), response.end()));
   }
 
   private void readStream(StreamPosition stream) {
     while (true) {
       Map<String, ?> body =
           Map.of("cursor", stream.cursor, "maxBytes", ClusterCaller.drawElement(PAGE_SIZES));
-      Answer answer = readPage(HttpMethod.POST, "export/pages", body, 409);
-      if (answer.isRefusal()) {
+      TimedResponse response = readPage(HttpMethod.POST, "export/pages", body, 409);
+      if (response.isRefusal()) {
         // A backup closes the cluster after history_changed, which no fault of a minority
         // justifies.
-        if (!answer.body().path("code").asText().equals("export_cursor_expired")) {
-          throw new IllegalStateException("a page of the export got " + answer.body());
+        if (!response.body().path("code").asText().equals("export_cursor_expired")) {
+          throw new IllegalStateException("a page of the export got " + response.body());
         }
         isExpired = true;
         return;
       }
-      stream.cursor = answer.body().path("cursor").asText();
-      if (answer.body().hasNonNull("heartbeat")) {
+      stream.cursor = response.body().path("cursor").asText();
+      if (response.body().hasNonNull("heartbeat")) {
         return;
       }
     }
   }
 
-  private Answer readPage(HttpMethod method, String path, Map<String, ?> body, int refusalStatus) {
-    Answer answer = admin.sendCall(admin.createRequest(method, path, body), refusalStatus);
+  private TimedResponse readPage(
+      HttpMethod method, String path, Map<String, ?> body, int refusalStatus) {
+    TimedResponse response = admin.sendCall(admin.createRequest(method, path, body), refusalStatus);
     List<ExportEvent> events =
-        answer
+        response
             .body()
             .path("events")
             .valueStream()
@@ -118,8 +120,8 @@ final class ExportLoad {
       }
     }
     if (!events.isEmpty()) {
-      caller.recordEntry(new ExportPage(answer.start(), answer.end(), events));
+      caller.recordEntry(new ExportPage(response.start(), response.end(), events));
     }
-    return answer;
+    return response;
   }
 }

@@ -4,7 +4,7 @@ import static io.epochsync.bench.fault.ClusterCaller.drawElement;
 import static io.epochsync.bench.fault.ClusterCaller.drawInt;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.epochsync.bench.fault.AdminLoad.Answer;
+import io.epochsync.bench.fault.AdminLoad.TimedResponse;
 import io.epochsync.bench.fault.HistoryEntry.HeldDecision;
 import io.epochsync.bench.fault.HistoryEntry.Outcome;
 import io.epochsync.bench.fault.HistoryEntry.Review;
@@ -68,7 +68,7 @@ final class ReviewLoad {
         return true;
       }
       if (review.path("group").findValuesAsText("action").contains("copy")) {
-        return decideWrites(patient, keys, true, Answer::isRefusal);
+        return decideWrites(patient, keys, true, TimedResponse::isRefusal);
       }
       if ((keys.size() > 1
               && decideWrites(patient, keys.subList(0, 1), true, ReviewLoad::isIncomplete))
@@ -85,7 +85,7 @@ final class ReviewLoad {
       Map<String, ?> body = Map.of("scope", "write", "patient", patient, "key", key);
       admin.recordCall(
           admin.createRequest(HttpMethod.POST, "purges", body),
-          answer -> new WritePurge(answer.start(), answer.end(), key),
+          response -> new WritePurge(response.start(), response.end(), key),
           404,
           409);
       reviewWrite(patient, key);
@@ -94,68 +94,72 @@ final class ReviewLoad {
 
   private JsonNode reviewWrite(String patient, String key) {
     String path = "patients/" + patient + "/held/" + key;
-    Answer answer = admin.sendCall(admin.createRequest(HttpMethod.GET, path, Map.of()), 404);
+    TimedResponse response =
+        admin.sendCall(admin.createRequest(HttpMethod.GET, path, Map.of()), 404);
     caller.recordEntry(
         new Review(
-            answer.start(),
+            response.start(),
             caller.getMicros(),
             key,
-            PageEvent.parseEditList(answer.body().path("operations")),
-            listGroupKeys(answer.body())));
-    return answer.body();
+            PageEvent.parseEditList(response.body().path("operations")),
+            listGroupKeys(response.body())));
+    return response.body();
   }
 
-  /** Returns false, and records no decision, if the answer matches {@code isExpectedRefusal}. */
+  /** Returns false, and records no decision, if the response matches {@code isExpectedRefusal}. */
   private boolean decideWrites(
-      String patient, List<String> keys, boolean isRelease, Predicate<Answer> isExpectedRefusal) {
+      String patient,
+      List<String> keys,
+      boolean isRelease,
+      Predicate<TimedResponse> isExpectedRefusal) {
     String path = "patients/" + patient + "/held/" + (isRelease ? "release" : "discard");
     return !isExpectedRefusal.test(
         admin.observeCall(
             () -> sendDecision(path, keys),
-            answer -> {
-              if (answer.body().isMissingNode() || !isExpectedRefusal.test(answer)) {
-                recordDecisions(keys, isRelease, answer);
+            response -> {
+              if (response.body().isMissingNode() || !isExpectedRefusal.test(response)) {
+                recordDecisions(keys, isRelease, response);
               }
             }));
   }
 
-  private void recordDecisions(List<String> keys, boolean isRelease, Answer answer) {
+  private void recordDecisions(List<String> keys, boolean isRelease, TimedResponse response) {
     long end = caller.getMicros();
-    List<Outcome> outcomes = decodeOutcomes(answer, keys.size());
+    List<Outcome> outcomes = decodeOutcomes(response, keys.size());
     for (int index = 0; index < keys.size(); index++) {
       caller.recordEntry(
-          new HeldDecision(answer.start(), end, keys.get(index), isRelease, outcomes.get(index)));
+          new HeldDecision(response.start(), end, keys.get(index), isRelease, outcomes.get(index)));
     }
   }
 
   /** Answers each conflict of a release by overwriting at the version that the refusal states. */
-  private Answer sendDecision(String path, List<String> keys) {
-    Answer first =
+  private TimedResponse sendDecision(String path, List<String> keys) {
+    TimedResponse first =
         admin.sendCall(admin.createRequest(HttpMethod.POST, path, Map.of("keys", keys)), 404, 409);
-    Answer last = first;
+    TimedResponse last = first;
     while (last.isRefusal() && last.body().has("conflicts")) {
       Map<String, ?> body =
           Map.of("keys", keys, "onConflict", "overwrite", "version", last.body().path("version"));
       last = admin.sendCall(admin.createRequest(HttpMethod.POST, path, body), 404, 409);
     }
-    return new Answer(first.start(), last.end(), last.body());
+    return new TimedResponse(first.start(), last.end(), last.body());
   }
 
-  private static List<Outcome> decodeOutcomes(Answer answer, int keyCount) {
-    if (answer.body().isMissingNode()) {
+  private static List<Outcome> decodeOutcomes(TimedResponse response, int keyCount) {
+    if (response.body().isMissingNode()) {
       return Collections.nCopies(keyCount, Outcome.UNKNOWN);
     }
-    if (answer.isRefusal()) {
+    if (response.isRefusal()) {
       return Collections.nCopies(keyCount, new Outcome(MutationResult.Reason.PURGED, 0, false));
     }
-    return ResponseDecoder.decodeStatuses(ClusterCaller.formatJson(answer.body()), keyCount)
+    return ResponseDecoder.decodeStatuses(ClusterCaller.formatJson(response.body()), keyCount)
         .stream()
         .map(status -> Outcome.of(Objects.requireNonNull(status.result())))
         .toList();
   }
 
-  private static boolean isIncomplete(Answer answer) {
-    return answer.body().has("missingKeys");
+  private static boolean isIncomplete(TimedResponse response) {
+    return response.body().has("missingKeys");
   }
 
   private static List<String> listGroupKeys(JsonNode review) {

@@ -10,13 +10,13 @@ public sealed interface WriteEvent {
    *
    * @param isRefused whether that write is no longer held, and was not discarded either
    */
-  record WithdrawalAnswer(boolean isRefused) implements WriteEvent {}
+  record WithdrawalResponse(boolean isRefused) implements WriteEvent {}
 
   /** A push has returned {@code result}. See {@link ReplayState#ownsVersion}. */
-  record PushAnswer(MutationResult result, boolean ownsVersion) implements WriteEvent {}
+  record PushResponse(MutationResult result, boolean ownsVersion) implements WriteEvent {}
 
   /** A status call has returned {@code result}. */
-  record StatusAnswer(MutationResult result) implements WriteEvent {}
+  record StatusResponse(MutationResult result) implements WriteEvent {}
 
   /** No view needs the write any more. Its retention starts at {@code startMillis}. */
   record Retention(long startMillis) implements WriteEvent {}

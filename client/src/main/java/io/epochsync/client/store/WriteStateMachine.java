@@ -35,10 +35,11 @@ public final class WriteStateMachine {
     return switch (write.getState()) {
       case REPLACING -> applyToReplacing(write, event);
       case QUEUED ->
-          event instanceof WriteEvent.PushAnswer answer && answer.result().status() != Status.RETRY
+          event instanceof WriteEvent.PushResponse response
+                  && response.result().status() != Status.RETRY
               ? write
-                  .withResult(answer.result())
-                  .withReplay(write.replay().markAnswered(answer.ownsVersion()))
+                  .withResult(response.result())
+                  .withReplay(write.replay().markAnswered(response.ownsVersion()))
               : write;
       case APPLIED, RETAINED -> applyToApplied(write, event);
       case HELD, DISCARDED -> applyToReviewed(write, event);
@@ -55,9 +56,9 @@ public final class WriteStateMachine {
   }
 
   private static LocalWrite applyToReplacing(LocalWrite write, WriteEvent event) {
-    if (event instanceof WriteEvent.WithdrawalAnswer answer) {
+    if (event instanceof WriteEvent.WithdrawalResponse response) {
       return write.withResult(
-          answer.isRefused() ? MutationResult.refused(Reason.WITHDRAWAL_REFUSED) : null);
+          response.isRefused() ? MutationResult.refused(Reason.WITHDRAWAL_REFUSED) : null);
     }
     return write;
   }
@@ -76,8 +77,8 @@ public final class WriteStateMachine {
 
   /** A restore can undo a discard, so a discarded write can get any outcome too. */
   private static LocalWrite applyToReviewed(LocalWrite write, WriteEvent event) {
-    if (event instanceof WriteEvent.StatusAnswer answer) {
-      MutationResult result = answer.result();
+    if (event instanceof WriteEvent.StatusResponse response) {
+      MutationResult result = response.result();
       if (result.status() == Status.RETRY || write.hasOutcome(result)) {
         return write;
       }

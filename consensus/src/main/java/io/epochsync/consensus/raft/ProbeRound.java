@@ -13,7 +13,7 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
-/** The answers to one question of a {@link RestartGuard}, the guarded replica's own included. */
+/** The responses to one question of a {@link RestartGuard}, the guarded replica's own included. */
 final class ProbeRound {
   private static final Comparator<ProbeResponse> LOG_ORDER =
       Comparator.comparing(ProbeResponse::last)
@@ -25,12 +25,12 @@ final class ProbeRound {
   private final long startMillis;
   private final List<Integer> lostNodes;
 
-  /** The lost nodes that were members of this group, and whose answers are not awaited. */
+  /** The lost nodes that were members of this group, and whose responses are not awaited. */
   private final List<Integer> lostMemberNodes;
 
-  private final Map<Integer, Answer> answers = new TreeMap<>();
+  private final Map<Integer, VoterResponse> responses = new TreeMap<>();
 
-  private record Answer(Member sender, int term, ProbeResponse response) {}
+  private record VoterResponse(Member sender, int term, ProbeResponse response) {}
 
   ProbeRound(HostContext context, GroupLog log) {
     this.member = log.getMember();
@@ -38,7 +38,7 @@ final class ProbeRound {
     this.startMillis = context.getActiveMillis();
     this.lostNodes = context.lostNodes().getNodes();
     this.lostMemberNodes = context.lostNodes().getMemberNodes(log.getGroup());
-    addAnswer(
+    addResponse(
         log.getMember(),
         log.getCurrentTerm(),
         describeLog(id, context.getRecoveryStatus(), log, lostNodes));
@@ -91,15 +91,15 @@ final class ProbeRound {
   }
 
   /** Ignores a sender that blocks other nodes than this one, as it may still follow a lost node. */
-  void addAnswer(Member sender, int term, ProbeResponse response) {
+  void addResponse(Member sender, int term, ProbeResponse response) {
     if (response.lostNodes().equals(lostNodes)) {
-      answers.put(sender.node(), new Answer(sender, term, response));
+      responses.put(sender.node(), new VoterResponse(sender, term, response));
     }
   }
 
-  /** Returns the answer with the most recent log. Its configurations say who must answer. */
+  /** Returns the response with the most recent log. Its configurations say who must respond. */
   ProbeResponse getLatestResponse() {
-    return answers.values().stream().map(Answer::response).max(LOG_ORDER).orElseThrow();
+    return responses.values().stream().map(VoterResponse::response).max(LOG_ORDER).orElseThrow();
   }
 
   /** Returns the voters of the committed and the latest configuration; none if they are unknown. */
@@ -125,11 +125,12 @@ final class ProbeRound {
    * members were deleted may be long obsolete, so if one has no log, every quorum must include
    * another voter that has.
    */
-  boolean hasAllAnswers() {
+  boolean hasAllResponses() {
     List<Member> voters = getVoters();
     List<Member> latestVoters = getLatestResponse().configuration().voters();
     if (voters.isEmpty()
-        || !voters.stream().allMatch(voter -> answers.containsKey(voter.node()) || isLost(voter))) {
+        || !voters.stream()
+            .allMatch(voter -> responses.containsKey(voter.node()) || isLost(voter))) {
       return false;
     }
     return latestVoters.stream()
@@ -147,10 +148,10 @@ final class ProbeRound {
   boolean hasCurrentQuorum() {
     int term = getHighestTerm();
     return intersectsEveryQuorum(voter -> getProbeStatus(voter).compareTo(ProbeStatus.CURRENT) >= 0)
-        && answers.values().stream()
+        && responses.values().stream()
             .anyMatch(
-                answer ->
-                    answer.term() == term && answer.response().probeStatus() == ProbeStatus.LEADER);
+                reply ->
+                    reply.term() == term && reply.response().probeStatus() == ProbeStatus.LEADER);
   }
 
   /** Returns whether the group has entries, and a majority of its voters has none or a copy. */
@@ -161,26 +162,26 @@ final class ProbeRound {
   }
 
   private boolean lacksOriginalLog(Member voter) {
-    Answer answer = answers.get(voter.node());
-    return answer == null
+    VoterResponse reply = responses.get(voter.node());
+    return reply == null
         ? isLost(voter)
         : getProbeStatus(voter).compareTo(ProbeStatus.COPIED) <= 0
-            || answer.response().last().index() == 0;
+            || reply.response().last().index() == 0;
   }
 
   int getHighestTerm() {
-    return answers.values().stream().mapToInt(Answer::term).max().orElseThrow();
+    return responses.values().stream().mapToInt(VoterResponse::term).max().orElseThrow();
   }
 
   /** Returns the end of the most recent log that a voter still has. */
   LogPosition getBestVoterPosition() {
     List<Member> voters = getVoters();
-    return answers.values().stream()
+    return responses.values().stream()
         .filter(
-            answer ->
-                voters.contains(answer.sender())
-                    && answer.response().probeStatus() != ProbeStatus.ABSENT)
-        .map(answer -> answer.response().last())
+            reply ->
+                voters.contains(reply.sender())
+                    && reply.response().probeStatus() != ProbeStatus.ABSENT)
+        .map(reply -> reply.response().last())
         .max(Comparator.naturalOrder())
         .orElse(LogPosition.ZERO);
   }
@@ -196,9 +197,9 @@ final class ProbeRound {
   }
 
   private ProbeStatus getProbeStatus(Member voter) {
-    Answer answer = answers.get(voter.node());
-    return answer != null && answer.sender().equals(voter)
-        ? answer.response().probeStatus()
+    VoterResponse reply = responses.get(voter.node());
+    return reply != null && reply.sender().equals(voter)
+        ? reply.response().probeStatus()
         : ProbeStatus.ABSENT;
   }
 }

@@ -110,7 +110,7 @@ final class RestartGuard {
 
   void onResponse(Member sender, int term, RaftMessage.ProbeResponse response) {
     if (response.roundId() == round.getId() && !isCaughtUp()) {
-      round.addAnswer(sender, term, response);
+      round.addResponse(sender, term, response);
       round.getAwaitedNodes().forEach(this::onContact);
       evaluateRound();
     }
@@ -125,7 +125,7 @@ final class RestartGuard {
     }
     completedRounds++;
     highestTerm = Math.max(highestTerm, round.getHighestTerm());
-    hasSkippedVoter |= !round.hasAllAnswers();
+    hasSkippedVoter |= !round.hasAllResponses();
     hasLostMajority |= round.hasLostMajority();
     if (requiredPosition != null) {
       requiredPosition = Collections.min(List.of(requiredPosition, round.getBestVoterPosition()));
@@ -139,7 +139,7 @@ final class RestartGuard {
   }
 
   private boolean isRoundComplete() {
-    if (round.hasAllAnswers()) {
+    if (round.hasAllResponses()) {
       return true;
     }
     // Skipping a voter costs an election, so a voter first gives it time to answer.
