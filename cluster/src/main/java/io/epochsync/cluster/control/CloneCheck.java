@@ -32,10 +32,10 @@ import org.jspecify.annotations.Nullable;
 public final class CloneCheck {
   private static final RecordCodec<Response> CODEC = RecordCodec.of(Response.class);
   private static final long PEER_TIMEOUT_MILLIS = 1_000;
-  private static final long RETRY_MILLIS = 100;
+  private static final long POLL_MILLIS = 100;
 
   /** Limits each node to about 1,000 requests per second, whatever the number of copies. */
-  private static final long RETRY_MILLIS_PER_NODE = 1;
+  private static final long POLL_MILLIS_PER_NODE = 1;
 
   private final EventLoop loop;
   private final StateCache cache;
@@ -165,7 +165,7 @@ public final class CloneCheck {
       return;
     }
     if (completion.isDone()) {
-      loop.schedule(RETRY_MILLIS, () -> askNodes(host, reporter));
+      loop.schedule(POLL_MILLIS, () -> askNodes(host, reporter));
       return;
     }
     long topologyVersion = cache.getState().getTopologyVersion();
@@ -211,7 +211,7 @@ public final class CloneCheck {
                             + " nodes have started on copied files or on none"));
           }
           loop.schedule(
-              Math.max(RETRY_MILLIS, RETRY_MILLIS_PER_NODE * nodes.size()),
+              Math.max(POLL_MILLIS, POLL_MILLIS_PER_NODE * nodes.size()),
               () -> askNodes(host, reporter));
         },
         loop::halt);

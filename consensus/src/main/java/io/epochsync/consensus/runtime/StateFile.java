@@ -14,8 +14,6 @@ import org.jspecify.annotations.Nullable;
  * next one, and a full disk delays a write until there is space. Runs on the event loop.
  */
 public final class StateFile {
-  private static final long DISK_FULL_RETRY_MILLIS = 1_000;
-
   /**
    * The outcome of a read.
    *
@@ -63,11 +61,11 @@ public final class StateFile {
     nextWrite = null;
     isWriting = write != null;
     if (write != null) {
-      attemptWrite(nextEncoder.get(), write);
+      attemptWrite(nextEncoder.get(), 0, write);
     }
   }
 
-  private void attemptWrite(byte[] bytes, CompletableFuture<Void> write) {
+  private void attemptWrite(byte[] bytes, int failureCount, CompletableFuture<Void> write) {
     if (isClosed) {
       return;
     }
@@ -82,7 +80,9 @@ public final class StateFile {
             write.complete(null);
             startNextWrite();
           } else {
-            loop.schedule(DISK_FULL_RETRY_MILLIS, () -> attemptWrite(bytes, write));
+            loop.schedule(
+                Backoff.BACKGROUND.getDelayMillis(failureCount + 1),
+                () -> attemptWrite(bytes, failureCount + 1, write));
           }
         });
   }

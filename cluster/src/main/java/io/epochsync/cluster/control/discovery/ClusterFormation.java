@@ -32,15 +32,15 @@ import org.slf4j.LoggerFactory;
  */
 public final class ClusterFormation {
   private static final Logger LOGGER = LoggerFactory.getLogger(ClusterFormation.class);
-  private static final long MIN_RETRY_MILLIS = 100;
+  private static final long MIN_POLL_MILLIS = 100;
 
   /** Bounds the rate of requests at the seed that every node asks. */
-  private static final long RETRY_MILLIS_PER_SEED = 10;
+  private static final long POLL_MILLIS_PER_SEED = 10;
 
   /** The delay grows to this fraction of the time that the node has waited. */
-  private static final int BACKOFF_DIVISOR = 8;
+  private static final int WAIT_TIME_DIVISOR = 8;
 
-  private static final long MAX_BACKOFF_MILLIS = 5_000;
+  private static final long MAX_POLL_MILLIS = 5_000;
 
   /** Each request costs a TLS handshake, and a longer queue of them would time out. */
   private static final int MAX_CONCURRENT_PROBES = 64;
@@ -259,13 +259,12 @@ public final class ClusterFormation {
     boolean isCreator = mayCreateCluster && lowestSeedId == config.nodeId();
     long minDelayMillis =
         isCreator
-            ? MIN_RETRY_MILLIS
+            ? MIN_POLL_MILLIS
             : Math.max(
-                MIN_RETRY_MILLIS,
-                discovery.addJitter(RETRY_MILLIS_PER_SEED * config.seeds().size()));
-    long backoffMillis =
-        Math.min(MAX_BACKOFF_MILLIS, (loop.getMonotonicMillis() - startMillis) / BACKOFF_DIVISOR);
-    loop.schedule(Math.max(minDelayMillis, discovery.addJitter(backoffMillis)), this::startRound);
+                MIN_POLL_MILLIS, discovery.addJitter(POLL_MILLIS_PER_SEED * config.seeds().size()));
+    long pollMillis =
+        Math.min(MAX_POLL_MILLIS, (loop.getMonotonicMillis() - startMillis) / WAIT_TIME_DIVISOR);
+    loop.schedule(Math.max(minDelayMillis, discovery.addJitter(pollMillis)), this::startRound);
   }
 
   private static List<Announcement> getResponses(List<Probe> probes) {
