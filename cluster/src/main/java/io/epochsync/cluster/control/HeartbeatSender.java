@@ -6,7 +6,6 @@ import io.epochsync.cluster.control.rpc.HeartbeatResponse;
 import io.epochsync.cluster.control.rpc.HintRequest;
 import io.epochsync.cluster.control.rpc.HintUpdate;
 import io.epochsync.cluster.control.state.NodeDescriptor;
-import io.epochsync.cluster.control.state.NodeFaults;
 import io.epochsync.cluster.control.state.NodeReport;
 import io.epochsync.cluster.control.state.NodeSpeed;
 import io.epochsync.cluster.control.state.StateCache;
@@ -101,13 +100,12 @@ final class HeartbeatSender {
                             .measurePressure(
                                 load, node.links().listRoundTrips(), loop.getMonotonicMillis()),
                         speed,
-                        new NodeFaults(
-                            load.hasDiskShortage(),
-                            load.isDiskFull(),
-                            load.isDiskHung(),
-                            node.links().listUnreachableNodes(0),
-                            node.links()
-                                .listUnreachableNodes(config.control().replacementTimeoutMillis())),
+                        load.diskHealth()
+                            .createFaults(
+                                node.links().listUnreachableNodes(0),
+                                node.links()
+                                    .listUnreachableNodes(
+                                        config.control().replacementTimeoutMillis())),
                         replicas)),
         this::sendReport,
         loop::halt);

@@ -6,6 +6,7 @@ import io.epochsync.cluster.control.replica.PartitionStorage;
 import io.epochsync.cluster.control.replica.ReplicaManager;
 import io.epochsync.cluster.control.rpc.ControllerClient;
 import io.epochsync.cluster.control.rpc.HeartbeatResponse;
+import io.epochsync.cluster.control.state.DiskHealth;
 import io.epochsync.cluster.control.state.NodeReport;
 import io.epochsync.cluster.control.state.ReplicaReport;
 import io.epochsync.cluster.control.state.ShardStateCache;
@@ -41,18 +42,14 @@ final class JoinedShard {
       int waitingPushCount,
       List<Long> requestLatencies,
       BulkActivity bulkActivity,
-      boolean hasDiskShortage,
-      boolean isDiskFull,
-      boolean isDiskHung) {
+      DiskHealth diskHealth) {
     ShardLoad combineWith(ShardLoad other) {
       return new ShardLoad(
           counter + other.counter,
           waitingPushCount + other.waitingPushCount,
           Stream.concat(requestLatencies.stream(), other.requestLatencies.stream()).toList(),
           bulkActivity.combineWith(other.bulkActivity),
-          hasDiskShortage || other.hasDiskShortage,
-          isDiskFull || other.isDiskFull,
-          isDiskHung || other.isDiskHung);
+          diskHealth.combineWith(other.diskHealth));
     }
   }
 
@@ -112,12 +109,13 @@ final class JoinedShard {
 
   ReplicaManager.VoterSummary reconcileReplicas() {
     replicas.reconcileReplicas();
-    return replicas.summarizeVoters();
+    return replicas.summarizeVoters(measureDiskHealth());
   }
 
   List<ReplicaReport> createReports() {
-    List<ReplicaReport> reports = replicas.createReports();
-    return dataPlane.hasDiskShortage()
+    DiskHealth diskHealth = measureDiskHealth();
+    List<ReplicaReport> reports = replicas.createReports(diskHealth);
+    return diskHealth.hasShortage()
         ? reports.stream().map(ReplicaReport::withDiskShortage).toList()
         : reports;
   }
@@ -131,9 +129,16 @@ final class JoinedShard {
         dataPlane.countWaitingPushes(),
         dataPlane.takeRequestLatencies(),
         dataPlane.getBulkActivity(),
+        measureDiskHealth());
+  }
+
+  private DiskHealth measureDiskHealth() {
+    return new DiskHealth(
         dataPlane.hasDiskShortage(),
         host.getLogStatus().isDiskFull(),
-        host.isLogHung() || stores.isHung());
+        host.isMissingEntries(),
+        host.isLogHung(),
+        stores.isHung());
   }
 
   /**
@@ -155,7 +160,7 @@ final class JoinedShard {
   }
 
   NodeStatistics collectStatistics() {
-    ReplicaManager.VoterSummary voters = replicas.summarizeVoters();
+    ReplicaManager.VoterSummary voters = replicas.summarizeVoters(measureDiskHealth());
     return new NodeStatistics(
         voters.voterCount(),
         voters.waitReasons().size(),
@@ -183,7 +188,7 @@ final class JoinedShard {
 
   private CompletableFuture<?> closeReplicas() {
     List<Integer> partitions =
-        replicas.createReports().stream()
+        createReports().stream()
             .map(ReplicaReport::group)
             .filter(group -> group != RaftHost.CONTROLLER_GROUP)
             .filter(

@@ -2,6 +2,7 @@ package io.epochsync.cluster.control.replica;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.epochsync.cluster.control.state.DiskHealth;
 import io.epochsync.cluster.control.state.Placement;
 import io.epochsync.cluster.control.state.ReplicaReport;
 import io.epochsync.cluster.control.state.ShardStateCache;
@@ -124,21 +125,21 @@ final class HostedReplica implements ReplicaListener {
     return context.cache().getState().getPlacement(group);
   }
 
-  @Nullable String findWaitReason() {
+  @Nullable String findWaitReason(DiskHealth diskHealth) {
     if (running == null) {
       return waitReason;
     }
-    return isInactive ? COPY_REASON : running.findWaitReason();
+    return isInactive ? COPY_REASON : running.findWaitReason(diskHealth);
   }
 
-  ReplicaReport createReport() {
+  ReplicaReport createReport(DiskHealth diskHealth) {
     if (running == null) {
       return ReplicaReport.createWaiting(group, waitReason);
     }
     return isInactive
         ? ReplicaReport.createWaiting(group, COPY_REASON)
         : running.createReport(
-            getPlacement(), host.getShard().getIndex(), loop.getMonotonicMillis());
+            getPlacement(), host.getShard().getIndex(), diskHealth, loop.getMonotonicMillis());
   }
 
   void open() {
@@ -276,7 +277,7 @@ final class HostedReplica implements ReplicaListener {
     phase = Phase.RUNNING;
     running =
         new RunningReplica(
-            host,
+            group,
             raft,
             data,
             storage,

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.epochsync.cluster.control.planning.LeaderTransfer;
 import io.epochsync.cluster.control.state.ClusterState;
+import io.epochsync.cluster.control.state.DiskHealth;
 import io.epochsync.cluster.control.state.Placement;
 import io.epochsync.cluster.control.state.ReplicaReport;
 import io.epochsync.cluster.control.state.ShardStateCache;
@@ -122,8 +123,8 @@ public final class ReplicaManager {
     return replicas.containsKey(partition) || unopenedStores.contains(partition);
   }
 
-  public List<ReplicaReport> createReports() {
-    return replicas.values().stream().map(HostedReplica::createReport).toList();
+  public List<ReplicaReport> createReports(DiskHealth diskHealth) {
+    return replicas.values().stream().map(replica -> replica.createReport(diskHealth)).toList();
   }
 
   public long sumLoadCounters() {
@@ -165,13 +166,13 @@ public final class ReplicaManager {
     }
   }
 
-  public VoterSummary summarizeVoters() {
+  public VoterSummary summarizeVoters(DiskHealth diskHealth) {
     int voterCount = 0;
     NavigableMap<Integer, String> waitReasons = new TreeMap<>();
     for (HostedReplica replica : replicas.headMap(RaftHost.CONTROLLER_GROUP).values()) {
       if (replica.getPlacement().voters().contains(replica.getMember())) {
         voterCount++;
-        String reason = replica.findWaitReason();
+        String reason = replica.findWaitReason(diskHealth);
         if (reason != null) {
           waitReasons.put(replica.getGroup(), reason);
         }
@@ -180,7 +181,7 @@ public final class ReplicaManager {
     return new VoterSummary(
         voterCount,
         waitReasons,
-        replicas.values().stream().anyMatch(replica -> replica.findWaitReason() != null));
+        replicas.values().stream().anyMatch(replica -> replica.findWaitReason(diskHealth) != null));
   }
 
   public int countStoppedReplicas() {

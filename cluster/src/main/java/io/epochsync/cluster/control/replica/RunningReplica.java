@@ -3,6 +3,7 @@ package io.epochsync.cluster.control.replica;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.epochsync.cluster.control.state.DiskHealth;
 import io.epochsync.cluster.control.state.Placement;
 import io.epochsync.cluster.control.state.ReplicaReport;
 import io.epochsync.cluster.spi.DataPlane;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A replica from its start until it is closed. Runs on the event loop. */
 final class RunningReplica {
-  private final RaftHost host;
+  private final boolean usesStore;
   private final RaftReplica raft;
   private final DataPlane.Replica data;
   private final ReplicaStorage storage;
@@ -28,13 +29,13 @@ final class RunningReplica {
   private boolean hasReplayedLog;
 
   RunningReplica(
-      RaftHost host,
+      int group,
       RaftReplica raft,
       DataPlane.Replica data,
       ReplicaStorage storage,
       LoadMeter loadMeter) {
     this.storage = storage;
-    this.host = host;
+    usesStore = group != RaftHost.CONTROLLER_GROUP;
     this.raft = raft;
     this.data = data;
     this.loadMeter = loadMeter;
@@ -77,18 +78,13 @@ final class RunningReplica {
   }
 
   /** Returns what the replica waits for before it serves, or null. */
-  @Nullable String findWaitReason() {
+  @Nullable String findWaitReason(DiskHealth diskHealth) {
     if (hasDigestMismatch()) {
       return data.findDigestMismatch();
     }
-    if (host.isLogHung()) {
-      return "waiting for a write to the node's log, whose disk does not respond";
-    }
-    if (storage.isHung()) {
-      return "waiting for the node's store, whose disk does not respond";
-    }
-    if (host.isMissingEntries()) {
-      return "waiting for free disk space, without which the node gets no log entries";
+    String diskReason = diskHealth.findWaitReason(usesStore);
+    if (diskReason != null) {
+      return diskReason;
     }
     if (!raft.isServing()) {
       return raft.getStatus().waitReason();
@@ -124,7 +120,8 @@ final class RunningReplica {
         .toList();
   }
 
-  ReplicaReport createReport(Placement placement, int shard, long nowMillis) {
+  ReplicaReport createReport(
+      Placement placement, int shard, DiskHealth diskHealth, long nowMillis) {
     ReplicaStatus status = raft.getStatus();
     ReplicaReport.Leadership leadership =
         raft.isLeader()
@@ -137,7 +134,7 @@ final class RunningReplica {
         placement.group(),
         shard,
         status.appliedIndex(),
-        findWaitReason(),
+        findWaitReason(diskHealth),
         loadMeter.measureLoad(data.getLoadCounter(), raft.isLeader(), nowMillis),
         leadership,
         false);
