@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.epochsync.cluster.api.AdminCall;
 import io.epochsync.cluster.api.AdminService;
 import io.epochsync.cluster.api.AttachmentService;
+import io.epochsync.cluster.api.ClusterMode;
 import io.epochsync.cluster.api.ClusterService;
 import io.epochsync.cluster.api.ExportService;
 import io.epochsync.cluster.api.HeldWriteService;
@@ -250,11 +251,16 @@ public final class ClusterNode {
     return getHistory().isClosed() ? ClusterMode.CLOSED : ClusterMode.OPEN;
   }
 
-  /** Throws the refusal of the current mode if that precedes {@code firstMode}. */
   private DataPlane getDataPlane(ClusterMode firstMode) {
+    requireMode(firstMode);
+    return getJoinedNode().getDataPlane();
+  }
+
+  /** Throws the refusal of the current mode if that precedes {@code firstMode}. */
+  public void requireMode(ClusterMode firstMode) {
     ClusterMode mode = getMode();
     if (!mode.precedes(firstMode)) {
-      return getJoinedNode().getDataPlane();
+      return;
     }
     throw switch (mode) {
       case JOINING -> new ApiException(ErrorCode.UNAVAILABLE, getReadiness().reason());

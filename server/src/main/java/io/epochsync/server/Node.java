@@ -355,6 +355,7 @@ public final class Node implements AutoCloseable {
             clusterNode::getClusterService,
             policy::getPolicy,
             clusterNode::authorizeOperator,
+            clusterNode::requireMode,
             readiness,
             clusterNode::getClientUrls);
     Workers workers = loop.getWorkers();

@@ -1,5 +1,11 @@
 package io.epochsync.server.api;
 
+import static io.epochsync.cluster.api.ClusterMode.CLOSED;
+import static io.epochsync.cluster.api.ClusterMode.DECLARING_RESTORE;
+import static io.epochsync.cluster.api.ClusterMode.INCONSISTENT;
+import static io.epochsync.cluster.api.ClusterMode.JOINING;
+
+import io.epochsync.cluster.api.ClusterMode;
 import io.epochsync.core.model.Lists;
 import io.epochsync.server.http.Route;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
@@ -17,33 +23,52 @@ public final class ApiRoutes {
 
   private ApiRoutes() {}
 
+  /** Routes that a node refuses while its mode precedes {@code firstMode}. */
+  private record RouteGroup(ClusterMode firstMode, List<Route> routes) {
+    List<Route> addModeCheck(Services services) {
+      return routes.stream()
+          .map(route -> route.withPrecondition(() -> services.modeCheck().accept(firstMode)))
+          .toList();
+    }
+  }
+
   public static List<Route> createRoutes(
       Services services, PrometheusMeterRegistry registry, Executor workers) {
-    List<Route> accessRoutes = new AccessRoutes(services.admin()).getRoutes();
+    SyncRoutes syncRoutes = new SyncRoutes(services.sync(), services.policy(), registry, workers);
     HeldRoutes heldRoutes = new HeldRoutes(services.heldWrites());
+    RouteGroup access =
+        new RouteGroup(INCONSISTENT, new AccessRoutes(services.admin()).getRoutes());
+    RouteGroup decisions = new RouteGroup(CLOSED, heldRoutes.getDecisionRoutes());
+    Route batchRoute =
+        Batch.createRoute(
+            Lists.union(access.addModeCheck(services), decisions.addModeCheck(services)),
+            services.admin(),
+            workers);
     return Stream.of(
-            new SyncRoutes(services.sync(), services.policy(), registry, workers).getRoutes(),
-            accessRoutes,
-            List.of(
-                Batch.createRoute(
-                    Lists.union(accessRoutes, heldRoutes.getDecisionRoutes()),
-                    services.admin(),
-                    workers)),
-            new PatientRoutes(services.admin()).getRoutes(),
-            heldRoutes.getRoutes(),
-            new LateNoteRoutes(services.admin()).getRoutes(),
-            new ErasureRoutes(services).getRoutes(),
-            new ExportRoutes(services.export()).getRoutes(),
-            new BackupRoutes(services).getRoutes(),
-            new ReferenceRoutes(services.files()).getRoutes(),
-            new AttachmentRoutes(services.attachments(), services.files()).getRoutes(),
-            new ReportRoutes(services).getRoutes(),
-            new ClusterRoutes(services.cluster(), services.admin(), services.operatorCheck())
-                .getRoutes(),
-            List.of(SessionRoute.createRoute(services)),
-            FileRoutes.createRoutes(),
-            new PublicRoutes(services.readiness(), services.cluster(), registry).getRoutes())
-        .flatMap(List::stream)
+            new RouteGroup(CLOSED, syncRoutes.getRoutes()),
+            new RouteGroup(JOINING, List.of(syncRoutes.createPolicyRoute())),
+            access,
+            new RouteGroup(INCONSISTENT, List.of(batchRoute)),
+            new RouteGroup(INCONSISTENT, new PatientRoutes(services.admin()).getRoutes()),
+            new RouteGroup(CLOSED, heldRoutes.getRoutes()),
+            new RouteGroup(INCONSISTENT, new LateNoteRoutes(services.admin()).getRoutes()),
+            new RouteGroup(INCONSISTENT, new ErasureRoutes(services).getRoutes()),
+            new RouteGroup(INCONSISTENT, new ExportRoutes(services.export()).getRoutes()),
+            new RouteGroup(DECLARING_RESTORE, new BackupRoutes(services).getRoutes()),
+            new RouteGroup(JOINING, new ReferenceRoutes(services.files()).getRoutes()),
+            new RouteGroup(
+                CLOSED, new AttachmentRoutes(services.attachments(), services.files()).getRoutes()),
+            new RouteGroup(INCONSISTENT, new ReportRoutes(services).getRoutes()),
+            new RouteGroup(
+                DECLARING_RESTORE,
+                new ClusterRoutes(services.cluster(), services.admin(), services.operatorCheck())
+                    .getRoutes()),
+            new RouteGroup(DECLARING_RESTORE, List.of(SessionRoute.createRoute(services))),
+            new RouteGroup(JOINING, FileRoutes.createRoutes()),
+            new RouteGroup(
+                JOINING,
+                new PublicRoutes(services.readiness(), services.cluster(), registry).getRoutes()))
+        .flatMap(group -> group.addModeCheck(services).stream())
         .map(route -> addKeyReservation(route, services, workers))
         .map(route -> addSuspensionCheck(route, services))
         .toList();

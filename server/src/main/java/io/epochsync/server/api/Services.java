@@ -2,6 +2,7 @@ package io.epochsync.server.api;
 
 import io.epochsync.cluster.api.AdminService;
 import io.epochsync.cluster.api.AttachmentService;
+import io.epochsync.cluster.api.ClusterMode;
 import io.epochsync.cluster.api.ClusterService;
 import io.epochsync.cluster.api.ExportService;
 import io.epochsync.cluster.api.HeldWriteService;
@@ -13,6 +14,7 @@ import io.epochsync.server.files.FileServices;
 import io.epochsync.server.policy.WritePolicy;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param files null if the node has no file store
  * @param operatorCheck does what {@link AdminService#authorizeOperator} does, also while the node
  *     refuses calls for data
+ * @param modeCheck throws {@link ApiException} if the node's mode precedes the given one
  */
 public record Services(
     Supplier<SyncService> sync,
@@ -35,6 +38,7 @@ public record Services(
     Supplier<ClusterService> cluster,
     Supplier<WritePolicy> policy,
     OperatorCheck operatorCheck,
+    Consumer<ClusterMode> modeCheck,
     Supplier<Readiness> readiness,
     Supplier<List<String>> nodeUrls) {
   /** See {@link AdminService#authorizeOperator}. */

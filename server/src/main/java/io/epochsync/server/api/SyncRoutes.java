@@ -73,14 +73,18 @@ final class SyncRoutes {
         Route.createGated(
                 "POST /v1/teams/{team}/pull?queuedSeconds", this::pullPages, Permission.DEVICE)
             .withOptions(Route.Option.ACCEPTS_EXPIRED_TOKEN),
-        Route.create("GET /v1/teams", this::listTeams, Permission.DEVICE),
-        Route.create(
-            "GET /v1/policy",
-            this::readPolicy,
-            Permission.DEVICE,
-            Permission.READ,
-            Permission.CLUSTER,
-            Permission.REVIEW));
+        Route.create("GET /v1/teams", this::listTeams, Permission.DEVICE));
+  }
+
+  /** The policy is the node's own file, so this route needs no cluster. */
+  Route createPolicyRoute() {
+    return Route.create(
+        "GET /v1/policy",
+        this::readPolicy,
+        Permission.DEVICE,
+        Permission.READ,
+        Permission.CLUSTER,
+        Permission.REVIEW);
   }
 
   private CompletableFuture<Response> readPolicy(Request request) {

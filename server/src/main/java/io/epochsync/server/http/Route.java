@@ -110,6 +110,27 @@ public record Route(
     return new Route(method, segments, queryParameters, permissions, options, handler, userCheck);
   }
 
+  /** Returns a route that first runs {@code precondition}, which may throw {@link ApiException}. */
+  public Route withPrecondition(Runnable precondition) {
+    Action guardedAction =
+        switch (action) {
+          case Handler handler ->
+              (Handler)
+                  request -> {
+                    precondition.run();
+                    return handler.handleRequest(request);
+                  };
+          case GatedHandler handler ->
+              (GatedHandler)
+                  (request, channel) -> {
+                    precondition.run();
+                    handler.handleRequest(request, channel);
+                  };
+        };
+    return new Route(
+        method, segments, queryParameters, permissions, options, guardedAction, userCheck);
+  }
+
   public Route withUserCheck(UserCheck check) {
     return new Route(method, segments, queryParameters, permissions, options, action, check);
   }

@@ -10,9 +10,6 @@ import io.epochsync.protocol.Frame;
 import io.epochsync.protocol.FrameCodec;
 import io.epochsync.protocol.FrameReader;
 import io.epochsync.protocol.Page;
-import io.epochsync.server.http.Route;
-import io.micrometer.prometheusmetrics.PrometheusConfig;
-import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.InputStream;
 import java.net.http.HttpResponse;
 import java.nio.ByteBuffer;
@@ -28,7 +25,6 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.Timeout;
@@ -53,25 +49,8 @@ class ApiTest {
 
   @Test
   void descriptionHasExactlyTheRoutesOfTheServer() throws Exception {
-    Services services =
-        new Services(
-            Assertions::fail,
-            Assertions::fail,
-            Assertions::fail,
-            Assertions::fail,
-            Assertions::fail,
-            Assertions::fail,
-            null,
-            Assertions::fail,
-            Assertions::fail,
-            (_, _, _) -> Assertions.fail(),
-            Assertions::fail,
-            Assertions::fail);
-    List<Route> routes =
-        ApiRoutes.createRoutes(
-            services, new PrometheusMeterRegistry(PrometheusConfig.DEFAULT), Runnable::run);
     assertThat(
-            routes.stream()
+            RouteModeTest.createRefusingRoutes().stream()
                 .map(route -> route.getName() + route.queryParameters())
                 .filter(name -> !name.startsWith("GET /console")))
         .containsExactlyInAnyOrderElementsOf(

@@ -1,11 +1,12 @@
-package io.epochsync.cluster;
+package io.epochsync.cluster.api;
 
 /**
  * What a node knows of its cluster, which decides the services that it offers. Each mode permits
- * all that the earlier ones do. A route gets its service from {@link ClusterNode} for each request
- * and each item of a batch, so none avoids the check.
+ * all that the earlier ones do. Each route declares its first mode, which is checked for each
+ * request and each item of a batch. A service is checked again whenever a later step of a request
+ * fetches it.
  */
-enum ClusterMode {
+public enum ClusterMode {
   /** The node has not joined a cluster. It offers no service. */
   JOINING,
 
@@ -32,7 +33,7 @@ enum ClusterMode {
 
   OPEN;
 
-  boolean precedes(ClusterMode other) {
+  public boolean precedes(ClusterMode other) {
     return compareTo(other) < 0;
   }
 }
