@@ -2037,7 +2037,7 @@ components:
       properties:
         level: {type: integer, minimum: 1}
       examples:
-        - {level: 5}
+        - {level: 6}
     Cluster:
       type: object
       required: [clusterId, isCurrent, reportingNode, isSettled, replicationFactor, teamCount, signingKeyId, featureLevel, history, isClosed, warnings, nodes, controller, partitions]
