@@ -32,6 +32,8 @@ const authority = readFileSync(join(options['data-dir'], 'tls/authority.pem'));
 const chunks = Array.from({ length: CHUNKS_PER_PHOTO }, () => randomBytes(CHUNK_BYTES));
 const chunkHashes = chunks.map((chunk) => createHash('sha256').update(chunk).digest('hex'));
 const endMillis = Date.now() + 1000 * Number(options.seconds);
+/** Several processes can load one cluster. */
+const processId = randomBytes(4).toString('hex');
 const counts = { storedChunks: 0, refusals: 0 };
 
 /** Sends `body` at the speed of the link, and repeats the request after a 503. */
@@ -89,8 +91,8 @@ async function uploadPhoto(tablet, patient) {
 }
 
 async function runTablet(index) {
-  const id = `upload-${index}`;
-  const team = `uploads-${Math.floor(index / UPLOADS_PER_TEAM)}`;
+  const id = `upload-${processId}-${index}`;
+  const team = `uploads-${processId}-${Math.floor(index / UPLOADS_PER_TEAM)}`;
   const connection = {
     url: urls[index % urls.length],
     agent: new Agent({ ca: authority, keepAlive: true }),
