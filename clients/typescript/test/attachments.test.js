@@ -517,24 +517,35 @@ it('syncs records while the file store is down', async (context) => {
   assert.deepEqual(await download(), bytes);
 });
 
-it('resumes an upload after a restore has lost its record', async (context) => {
-  const { bytes, tablet, hooks, edit, openDevice, download } = await createScenario(context);
+it('resumes an upload after a restore, and reports the one whose patient has left', async (context) => {
+  const { team, bytes, tablet, hooks, edit, openDevice, download } = await createScenario(context);
+  await cluster.importPatients([{ patient: 'moved', teams: [team], records: [] }]);
+  await cluster.addMember('other', 'stranger');
+  await tablet.sync();
   const backup = createTemporaryDirectory();
   await tablet.close();
   await cluster.copyNodes(cluster.directory, backup);
   const beforeRestore = await openDevice('tablet');
   await beforeRestore.write(edit);
+  const movedKey = await beforeRestore.write({ ...edit, patient: 'moved' });
   hooks.fetch = failUploadsAfter(1);
+  await beforeRestore.sync();
+  await cluster.assignPatient('moved', ['other']);
   await beforeRestore.sync();
   await beforeRestore.close();
   await cluster.copyNodes(backup, cluster.directory);
   await cluster.sendRequest('POST', '/v1/admin/cluster/restores', { name: 'drill' });
+  await cluster.assignPatient('moved', ['other']);
   await cluster.sendRequest('POST', '/v1/admin/cluster/open');
 
   hooks.fetch = failUploadsAfter(2);
   const afterRestore = await openDevice('tablet');
+  const failedKeys = [];
+  afterRestore.addListener('upload', ({ upload }) => upload.failure && failedKeys.push(upload.key));
   await afterRestore.sync();
 
-  assert.deepEqual(await afterRestore.listUploads(), []);
   assert.deepEqual(await download(), bytes);
+  assert.deepEqual(await listFailures(afterRestore), ['not_found']);
+  assert.deepEqual(failedKeys, [movedKey]);
+  await assert.rejects(afterRestore.wipe(), /attachment/);
 });

@@ -3,6 +3,7 @@ package io.epochsync.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.epochsync.cli.admin.AdminRunner;
@@ -484,21 +485,32 @@ final class JavaAttachmentIT {
   }
 
   @Test
-  void resumesAnUploadAfterARestoreHasLostItsRecord() throws Exception {
+  void resumesAnUploadAfterARestoreAndReportsTheOneWhosePatientHasLeft() throws Exception {
+    String movedPatient = id + "-moved";
+    admin.runSuccessfully("patient assign", movedPatient, id);
+    sync(tablet);
     Path backup = otherDirectory.resolve("backup");
     restartNodes(node -> copyDirectory(cluster.getDataDirectory(node), backup.resolve("" + node)));
     writePhoto();
+    String movedKey = tablet.write(Edit.ofAttachment(movedPatient, createAttachment("photo")));
     permittedUploadCount.set(1);
+    sync(tablet);
+    admin.runSuccessfully("patient assign", movedPatient, "other");
     sync(tablet);
     restartNodes(node -> copyDirectory(backup.resolve("" + node), cluster.getDataDirectory(node)));
     admin.runSuccessfully("restore declare drill");
+    admin.runSuccessfully("patient assign", movedPatient, "other");
     admin.runSuccessfully("restore open");
 
     permittedUploadCount.set(2);
     sync(tablet);
 
-    assertThat(tablet.listUploads()).isEmpty();
     assertThat(download(openColleague()).bytes()).isEqualTo(bytes);
+    assertThat(tablet.listUploads())
+        .extracting(Upload::key, Upload::failure)
+        .containsExactly(tuple(movedKey, "not_found"));
+    assertThat(uploadEvents).contains("not_found 0");
+    assertThatThrownBy(() -> tablet.wipe(false)).hasMessageContaining("pending attachments");
   }
 
   @Test
