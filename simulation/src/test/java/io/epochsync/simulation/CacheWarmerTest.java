@@ -47,6 +47,27 @@ final class CacheWarmerTest {
   }
 
   @Test
+  void leaderFiltersNoBlockDuringABurst() {
+    scenario.importPatient("p2", "south");
+    writeBlocks();
+    scenario.scheduler.runFor(10_000);
+    for (int index = 0; index < 20; index++) {
+      scenario.awaitResult(
+          scenario.administrator.assignPatient("p2", List.of(index % 2 == 0 ? "north" : "south")));
+      if (index == 10) {
+        scenario.awaitResult(scenario.administrator.assignPatient("p0", List.of("south")));
+      }
+      scenario.scheduler.runFor(300);
+    }
+
+    scenario.leader.getMachine().getLoop().setPageBuildsSuspended(true);
+    DirectReader.Pull pull = scenario.startPull(reader, scenario.leader);
+    scenario.scheduler.runFor(500);
+
+    assertThat(pull.end()).isNotDone();
+  }
+
+  @Test
   void followerServesChangesWithoutAJob() {
     writeBlocks();
     scenario.awaitResult(scenario.administrator.assignPatient("p0", List.of("south")));

@@ -27,10 +27,10 @@ import org.jspecify.annotations.Nullable;
  * without removed patients, and the states of gained ones. A burst of reassignments is then paid
  * for before the tablets reconnect. Owned by the event loop.
  *
- * <p>The teams that this shard leads come first. During a burst they get one build at a time, and
- * none on a saturated machine, because a further removal makes a block stale again. No storm is
- * expected after purges, so their teams are rebuilt slowly. The other teams' blocks serve a
- * failover or readers who move. They get the remaining memory, and time only on a machine that is
+ * <p>The teams that this shard leads come first. During a burst they get no blocks, which the next
+ * removal would make stale, and their states one at a time unless the machine is saturated. No
+ * storm is expected after purges, so their teams are rebuilt slowly. The other teams' blocks serve
+ * a failover or readers who move. They get the remaining memory, and time only on a machine that is
  * not busy and outside a storm. Each team has a share of the cache for its newest values, which
  * displace older ones.
  */
@@ -55,6 +55,12 @@ public final class CacheWarmer {
   /** A burst lasts while access changes in more than this part of the teams per second. */
   private static final double BURST_TEAM_FRACTION_PER_SECOND = 0.15;
 
+  /**
+   * Among few teams, a burst has checks without a change. It therefore ends only when the time
+   * below its rate, multiplied by the number of teams, reaches this value, or after a second.
+   */
+  private static final long BURST_END_TEAM_MILLIS = 8_000;
+
   /** A machine batches for this long from about three quarters of its CPU time. */
   private static final long SATURATED_BATCHING_MILLIS = 5;
 
@@ -75,14 +81,21 @@ public final class CacheWarmer {
   private boolean isTaskScheduled;
 
   /**
-   * The builds that have yet to start for {@code target}. Fewer tablets need the older half of its
-   * blocks, so a first visit leaves it out, and it waits for the newer halves of all teams.
+   * What a visit builds. Fewer tablets need the older half of a team's blocks, so it waits for the
+   * newer halves of all teams.
    */
+  private enum Extent {
+    STATES,
+    NEWER_BLOCKS,
+    ALL_BLOCKS
+  }
+
+  /** The builds that have yet to start for {@code target}. */
   private record Visit(
       Target target,
       long accessEpoch,
       long blockRevision,
-      boolean hasAllBlocks,
+      Extent extent,
       Deque<SharedBuild<Payload>> builds) {}
 
   /** A team, and its access epochs at the last check and when each kind of value was built. */
@@ -93,6 +106,7 @@ public final class CacheWarmer {
     final Team team;
     final SealedBlocks blocks;
     long observedEpoch;
+    long statesEpoch = -1;
     long newerBlocksEpoch = -1;
     long blocksEpoch = -1;
     long blockRevision;
@@ -119,6 +133,7 @@ public final class CacheWarmer {
     Map<Team, Target> targets = new LinkedHashMap<>();
     long unreadBytes;
     long lastCheckMillis;
+    long burstEndMillis = Long.MIN_VALUE;
     boolean isInReassignmentBurst;
 
     Group(boolean isLed) {
@@ -149,8 +164,10 @@ public final class CacheWarmer {
       // A waiting target retains the whole state of its replica.
       waitingTargets.removeIf(target -> !target.equals(targets.get(target.team)));
       double elapsedSeconds = Math.min(1, (nowMillis - lastCheckMillis) / 1e3);
-      isInReassignmentBurst =
-          changedCount > 1 + BURST_TEAM_FRACTION_PER_SECOND * elapsedSeconds * targets.size();
+      if (changedCount > 1 + BURST_TEAM_FRACTION_PER_SECOND * elapsedSeconds * targets.size()) {
+        burstEndMillis = nowMillis + Math.clamp(BURST_END_TEAM_MILLIS / targets.size(), 1, 1_000);
+      }
+      isInReassignmentBurst = nowMillis < burstEndMillis;
       lastCheckMillis = nowMillis;
     }
 
@@ -244,31 +261,46 @@ public final class CacheWarmer {
   }
 
   private @Nullable Visit createVisit(Target target) {
-    if (!mayStartBuild(target)) {
+    Team team = target.team;
+    if (!mayStartBuild(target)
+        || (led.isInReassignmentBurst && target.statesEpoch == team.getAccessEpoch())) {
       return null;
     }
-    Team team = target.team;
     long budgetBytes = builds.getLongLivedBudgetBytes();
     Deque<SharedBuild<Payload>> missing = new ArrayDeque<>();
     if (target.group.isLed) {
       missing.addAll(
           GainedStates.listBuilds(
               team,
-              led.isInReassignmentBurst ? target.newerBlocksEpoch : -1,
+              led.isInReassignmentBurst ? target.statesEpoch : -1,
               (long) (budgetBytes * STATE_FRACTION / Math.max(1, led.targets.size()))));
     }
+    Extent extent = selectExtent(target);
+    if (extent != Extent.STATES) {
+      List<SharedBuild<Payload>> blocks = listBlocks(target, budgetBytes * (1 - STATE_FRACTION));
+      missing.addAll(extent == Extent.ALL_BLOCKS ? blocks : blocks.subList(0, blocks.size() / 2));
+    }
+    missing.removeIf(builds::isCurrent);
+    return new Visit(target, team.getAccessEpoch(), target.blocks.getRevision(), extent, missing);
+  }
+
+  private Extent selectExtent(Target target) {
+    if (led.isInReassignmentBurst) {
+      return Extent.STATES;
+    }
+    return target.isPaced() || target.newerBlocksEpoch == target.team.getAccessEpoch()
+        ? Extent.ALL_BLOCKS
+        : Extent.NEWER_BLOCKS;
+  }
+
+  /** Returns the unread blocks of {@code target} that fit its share of {@code budgetBytes}. */
+  private List<SharedBuild<Payload>> listBlocks(Target target, double budgetBytes) {
     // After a miss, an earlier update applies, which lists more blocks.
-    var _ = target.state.store.findLoaded(team::updateUnreadBlocks);
-    double groupBytes =
-        budgetBytes * (1 - STATE_FRACTION) - (target.group.isLed ? 0 : led.unreadBytes);
+    var _ = target.state.store.findLoaded(target.team::updateUnreadBlocks);
+    double groupBytes = budgetBytes - (target.group.isLed ? 0 : led.unreadBytes);
     double share =
         Math.min(1, target.blocks.estimateUnreadBytes() / (target.group.unreadBytes + 1.0));
-    List<SharedBuild<Payload>> blocks = target.blocks.listUnreadBlocks((long) (groupBytes * share));
-    boolean hasAllBlocks = target.isPaced() || target.newerBlocksEpoch == team.getAccessEpoch();
-    missing.addAll(hasAllBlocks ? blocks : blocks.subList(0, blocks.size() / 2));
-    missing.removeIf(builds::isCurrent);
-    return new Visit(
-        target, team.getAccessEpoch(), target.blocks.getRevision(), hasAllBlocks, missing);
+    return target.blocks.listUnreadBlocks((long) (groupBytes * share));
   }
 
   private boolean mayStartBuild(Target target) {
@@ -296,9 +328,13 @@ public final class CacheWarmer {
           _ -> finishBuild(),
           _ -> finishBuild());
     }
+    target.statesEpoch = current.accessEpoch;
+    if (current.extent == Extent.STATES) {
+      return true;
+    }
     target.newerBlocksEpoch = current.accessEpoch;
     target.completionMillis = loop.getMonotonicMillis();
-    if (current.hasAllBlocks) {
+    if (current.extent == Extent.ALL_BLOCKS) {
       target.blocksEpoch = current.accessEpoch;
       target.blockRevision = current.blockRevision;
     } else {
