@@ -15,7 +15,8 @@ import java.util.concurrent.TimeUnit;
  *
  * <p>The bytes of a distant reader are mostly on the wire and not in a queue, so they count less in
  * proportion to its round-trip time. Bytes beyond a reader's receive window do not count, so
- * stalled readers do not delay others.
+ * stalled readers do not delay others. A reader whose packets all wait in this machine's transmit
+ * queue is neither distant nor stalled, whatever its round-trip time, so its bytes count in full.
  *
  * <p>The readers of one address, such as a clinic's, probably share a link. They get only the
  * smallest window, so that they neither overflow that link nor delay the others.
@@ -134,23 +135,29 @@ final class EgressWindow {
         ageNanos < MAX_ADDRESS_HOLD_NANOS ? SendQueue.findFlight(channel) : null;
     limit.recordBytes(flight == null ? 0 : weighBytes(sender.unmeasuredBytes, flight), nowNanos);
     sender.unmeasuredBytes = 0;
-    // The acknowledgement of a last single segment can be delayed.
-    if (flight == null || flight.segmentCount() <= (flight.hasUnsentBytes() ? 0 : 1)) {
+    if (flight == null) {
       return false;
     }
+    long unacknowledgedBytes = sender.socket.getWrittenBytes() - flight.acknowledgedBytes();
+    // The acknowledgement of a last single segment can be delayed.
+    boolean isSending = flight.segmentCount() > (flight.hasUnsentBytes() ? 0 : 1);
+    boolean isNearby = flight.minRoundTripMicros() <= NEARBY_ROUND_TRIP_MICROS;
     long roundTripNanos = TimeUnit.MICROSECONDS.toNanos(flight.minRoundTripMicros());
-    boolean countsForWindow =
-        ageNanos < Math.min(MAX_HOLD_NANOS, MAX_HOLD_ROUND_TRIPS * roundTripNanos);
+    boolean isRecent =
+        isSending && ageNanos < Math.min(MAX_HOLD_NANOS, MAX_HOLD_ROUND_TRIPS * roundTripNanos);
+    boolean isInTransmitQueue =
+        flight.segmentCount() > 0
+            && !(isRecent && isNearby)
+            && SendQueue.getTransmitQueueBytes(channel)
+                >= unacknowledgedBytes - flight.unsentBytes();
+    boolean countsForWindow = isRecent || isInTransmitQueue;
     boolean countsForAddress =
         countsForWindow
-            || (flight.minRoundTripMicros() <= NEARBY_ROUND_TRIP_MICROS
-                && ageNanos < MAX_ADDRESS_HOLD_ROUND_TRIPS * roundTripNanos);
+            || (isSending && isNearby && ageNanos < MAX_ADDRESS_HOLD_ROUND_TRIPS * roundTripNanos);
     long byteCount =
-        weighBytes(
-            Math.min(
-                sender.socket.getWrittenBytes() - flight.acknowledgedBytes(),
-                flight.receiveWindowBytes()),
-            flight);
+        isInTransmitQueue
+            ? unacknowledgedBytes
+            : weighBytes(Math.min(unacknowledgedBytes, flight.receiveWindowBytes()), flight);
     queuedBytes += countsForWindow ? byteCount : 0;
     if (countsForAddress) {
       queuedBytesByAddress.merge(getAddress(channel), byteCount, Long::sum);

@@ -18,6 +18,9 @@ final class SendQueue {
   static final int IPPROTO_TCP = 6;
 
   private static final long SIOCOUTQ = 0x5411;
+  private static final int SOL_SOCKET = 1;
+  private static final int SO_MEMINFO = 55;
+  private static final int WMEM_ALLOC_OFFSET = 8;
   private static final int TCP_INFO = 11;
   private static final int TCP_INFO_BYTES = 232;
   private static final int CA_STATE_OFFSET = 1;
@@ -96,28 +99,42 @@ final class SendQueue {
     CallBuffer buffer = BUFFER.get();
     ByteBuffer info = buffer.bytes;
     // An old kernel leaves the last field as it is.
-    info.putInt(SND_WND_OFFSET, 0).putInt(TCP_INFO_BYTES, TCP_INFO_BYTES);
+    info.putInt(SND_WND_OFFSET, 0);
+    return readOption(socket, IPPROTO_TCP, TCP_INFO, buffer)
+        ? new Flight(
+            info.getInt(UNACKED_OFFSET),
+            info.getLong(BYTES_ACKED_OFFSET),
+            info.getInt(NOTSENT_BYTES_OFFSET),
+            info.getInt(MIN_RTT_OFFSET),
+            info.getInt(SND_WND_OFFSET),
+            info.getInt(SND_CWND_OFFSET),
+            info.getInt(SND_MSS_OFFSET),
+            info.get(CA_STATE_OFFSET) >= TCP_CA_RECOVERY)
+        : null;
+  }
+
+  /**
+   * Returns the memory of the packets that TCP has sent on the open {@code channel}, and that still
+   * wait in this machine's queueing discipline or network device. Returns 0 if it is unknown.
+   */
+  static int getTransmitQueueBytes(Channel channel) {
+    CallBuffer buffer = BUFFER.get();
+    return readOption(((UnixChannel) channel).fd(), SOL_SOCKET, SO_MEMINFO, buffer)
+        ? buffer.bytes.getInt(WMEM_ALLOC_OFFSET)
+        : 0;
+  }
+
+  /** Returns whether the kernel has written the value of {@code option} to {@code buffer}. */
+  private static boolean readOption(
+      FileDescriptor socket, int level, int option, CallBuffer buffer) {
+    buffer.bytes.putInt(TCP_INFO_BYTES, TCP_INFO_BYTES);
     try {
       return (int)
-                  GETSOCKOPT.invokeExact(
-                      socket.intValue(),
-                      IPPROTO_TCP,
-                      TCP_INFO,
-                      buffer.address,
-                      buffer.address + TCP_INFO_BYTES)
-              != 0
-          ? null
-          : new Flight(
-              info.getInt(UNACKED_OFFSET),
-              info.getLong(BYTES_ACKED_OFFSET),
-              info.getInt(NOTSENT_BYTES_OFFSET),
-              info.getInt(MIN_RTT_OFFSET),
-              info.getInt(SND_WND_OFFSET),
-              info.getInt(SND_CWND_OFFSET),
-              info.getInt(SND_MSS_OFFSET),
-              info.get(CA_STATE_OFFSET) >= TCP_CA_RECOVERY);
+              GETSOCKOPT.invokeExact(
+                  socket.intValue(), level, option, buffer.address, buffer.address + TCP_INFO_BYTES)
+          == 0;
     } catch (Throwable error) {
-      throw new IllegalStateException("cannot call getsockopt(TCP_INFO)", error);
+      throw new IllegalStateException("cannot call getsockopt for option " + option, error);
     }
   }
 
