@@ -20,6 +20,7 @@ def check_revoke(runs_sweep):
         cluster.assign_patients({f"p{index}": ["north"] for index in range(20)})
         shrink_disk(data_directory, 300 * MIB)
         time.sleep(10)  # FULL_NODE measures its free space periodically.
+        log_message(f"node {cluster.list_replicas('north', token)[0]} leads the team")
         for index in range(800):
             mutation = create_mutation(f"p{index % 20}", f"r{index}", {"image": generate_text(500_000)}, team="north")
             status, body = cluster.send_with_retry("POST", "/v1/push", {"mutations": [mutation]}, token, 20, 5, [0])

@@ -48,8 +48,8 @@ public record ReplicaStatus(
    * @param silenceMillis the time since the member's last response
    * @param isCaughtUp whether the member responds and is close enough to be promoted or to lead
    * @param hasSlowDisk whether its log syncs so much slower that, as leader, it would hand over
-   * @param withheldBytes the size of the entries that the member lacks while its disk is full, or 0
-   *     if it needs a snapshot
+   * @param backlogBytes the size of the entries that are unsent because the member's disk is full
+   *     or it lags, or 0 if it needs a snapshot or can store no entry
    */
   public record Progress(
       long matchIndex,
@@ -57,5 +57,5 @@ public record ReplicaStatus(
       long silenceMillis,
       boolean isCaughtUp,
       boolean hasSlowDisk,
-      long withheldBytes) {}
+      long backlogBytes) {}
 }

@@ -3,6 +3,7 @@ package io.epochsync.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.epochsync.client.Edit;
 import io.epochsync.cluster.api.ClusterStatus;
 import io.epochsync.cluster.data.admission.DiskSpace;
 import io.epochsync.cluster.data.admission.Shortage;
@@ -15,7 +16,9 @@ import io.epochsync.protocol.Operations;
 import io.epochsync.simulation.cluster.SimulatedNode;
 import io.epochsync.simulation.workload.DirectReader;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -65,6 +68,44 @@ final class RefusalTest {
     scenario.otherNode.getMachine().getDisk().removeSpaceLimit();
     scenario.scheduler.runFor(3_000);
     scenario.awaitResult(scenario.pushRecord(scenario.leader, "p1", "last"));
+  }
+
+  @Test
+  void backlogOfAFullFollowerIsBoundedBetweenItsAnnouncements() {
+    scenario.cluster.getNodes().forEach(node -> node.setDiskSpace(new DiskSpace(1 << 30, 100_000)));
+    scenario.otherNode.getMachine().getDisk().limitFreeBytes(2_000);
+    setShortage(DISK_SHORTAGE, scenario.otherNode);
+    Random random = new Random(1);
+    byte[] image = new byte[600_000];
+
+    // The announced space would permit 64 MiB, and the 20 pushes have 16 MB.
+    assertThatThrownBy(
+            () -> {
+              for (int index = 0; index < 20; index++) {
+                random.nextBytes(image);
+                String text = Base64.getEncoder().encodeToString(image);
+                Operation operation =
+                    Operation.create("visit" + index, Edit.createTextField("image", text));
+                pushMutations(List.of(createMutation("p1", operation, false)));
+              }
+            })
+        .hasMessageContaining("has no space to catch up on more log entries");
+
+    scenario.scheduler.runFor(1_500);
+    scenario.awaitResult(scenario.pushRecord(scenario.leader, "p1", "last"));
+  }
+
+  @Test
+  void leaderWithFullDiskRefusesNewDataUntilItHandsOver() {
+    setShortage(DISK_SHORTAGE, scenario.leader);
+    scenario.leader.getMachine().getDisk().limitFreeBytes(2_000);
+    scenario.scheduler.runFor(300);
+
+    assertThatThrownBy(() -> scenario.awaitResult(scenario.pushRecord(scenario.leader, "p1", "a")))
+        .hasMessageContaining("node " + scenario.leader.getId() + " lacks disk");
+
+    scenario.scheduler.runFor(5_000);
+    scenario.awaitResult(scenario.pushRecord(scenario.otherNode, "p1", "b"));
   }
 
   @Test

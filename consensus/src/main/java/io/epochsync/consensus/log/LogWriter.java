@@ -36,6 +36,9 @@ final class LogWriter {
   private static final long MAX_UNUSED_RESERVE_BYTES = 32 << 20;
   private static final long SPACE_CHECK_MILLIS = 250;
 
+  /** The free space is also checked after this many bytes, however fast they are written. */
+  private static final long SPACE_CHECK_BYTES = 4 << 20;
+
   /** A batch of this size does not wait for the {@link SyncCycle}. */
   private static final int UNPACED_BATCH_BYTES = 256 << 10;
 
@@ -75,6 +78,7 @@ final class LogWriter {
   private volatile long slowWriteMillis;
 
   private volatile long writeStartMillis;
+  private long uncheckedBytes;
   private volatile long diskFullMillis;
   private volatile long withheldEntriesMillis = Long.MIN_VALUE;
   private volatile boolean isWriteBlocked;
@@ -405,6 +409,10 @@ final class LogWriter {
       batch = unsyncedBatches.remove();
       syncedLocation = batch.location() + batch.buffer().writerIndex();
       syncCount++;
+      uncheckedBytes += batch.buffer().writerIndex();
+      if (uncheckedBytes >= SPACE_CHECK_BYTES) {
+        measureFreeSpace(caller, () -> {});
+      }
       recordSync(startMillis, caller.loop.getMonotonicMillis());
       if (batch.buffer().capacity() <= 2 * BATCH_BYTES && spareBuffers.size() < 2) {
         spareBuffers.push(batch.buffer());
@@ -425,14 +433,20 @@ final class LogWriter {
         latencyMillis >= config.getSlowSyncMillis() ? slowWriteMillis + latencyMillis : 0;
   }
 
-  private synchronized void checkFreeSpace(WriteAheadLog caller) {
+  private void checkFreeSpace(WriteAheadLog caller) {
+    measureFreeSpace(
+        caller, () -> caller.loop.schedule(SPACE_CHECK_MILLIS, () -> checkFreeSpace(caller)));
+  }
+
+  private synchronized void measureFreeSpace(WriteAheadLog caller, Runnable continuation) {
+    uncheckedBytes = 0;
     if (openShardCount > 0) {
       caller.runOrHalt(
           EventLoop.Priority.LOG_READ,
           disk::getFreeBytes,
           freeBytes -> {
             recordFreeSpace(caller, freeBytes);
-            caller.loop.schedule(SPACE_CHECK_MILLIS, () -> checkFreeSpace(caller));
+            continuation.run();
           });
     }
   }

@@ -31,6 +31,9 @@ final class FollowerLink {
   private static final int MAX_REQUEST_ENTRIES = 1_024;
   private static final int WINDOW_BYTES = 2 << 20;
 
+  /** Fewer unsent bytes are no backlog, unless the member's disk is full. */
+  private static final int MIN_BACKLOG_BYTES = 2 * WINDOW_BYTES;
+
   /** A transfer of the leadership costs several syncs, so smaller differences do not count. */
   private static final int MIN_SYNC_LATENCY_RATIO = 4;
 
@@ -38,6 +41,7 @@ final class FollowerLink {
   private final Replica replica;
   private final GroupLog log;
   private final Member member;
+  private final LogSuffixSize unsentEntries;
   private final Deque<Request> unacknowledged = new ArrayDeque<>();
   private @Nullable SnapshotSender transfer;
   private long unacknowledgedBytes;
@@ -51,7 +55,6 @@ final class FollowerLink {
   private long sentCommitIndex;
   private long confirmedSequence;
   private long responseMillis;
-  private long withheldBytes;
 
   /** The log is about to lose the entries up to this index. */
   private long erasedIndex;
@@ -76,6 +79,7 @@ final class FollowerLink {
     this.replica = replica;
     this.log = replica.getLog();
     this.member = member;
+    this.unsentEntries = new LogSuffixSize(log);
     this.responseMillis = context.getActiveMillis();
     this.requiredAppliedIndex = log.getCommitIndex();
     this.hasApplyBacklog = !isVoter();
@@ -142,7 +146,15 @@ final class FollowerLink {
         getSilenceMillis(),
         isCaughtUp(),
         isMuchSlower(syncLatencyMillis, context.wal().getSyncLatencyMillis()),
-        withheldBytes);
+        measureBacklogBytes());
+  }
+
+  private long measureBacklogBytes() {
+    if (isDiskExhausted || nextIndex <= log.getBaseIndex()) {
+      return 0;
+    }
+    long unsentBytes = unsentEntries.sumBytesFrom(nextIndex);
+    return isDiskFull || unsentBytes >= MIN_BACKLOG_BYTES ? unsentBytes : 0;
   }
 
   /** Returns the index up to which this link needs no entry in memory. */
@@ -219,10 +231,6 @@ final class FollowerLink {
             || (matchIndex < log.getLastIndex() && matchIndex == matchIndexAtHeartbeat))) {
       requestPosition();
     }
-    withheldBytes =
-        isDiskFull && nextIndex > log.getBaseIndex()
-            ? log.sumBytes(nextIndex, log.getLastIndex())
-            : 0;
     matchIndexAtHeartbeat = matchIndex;
     if (context.getActiveMillis() >= nextSampleMillis) {
       isKeepingUp = sampledCommitIndex > 0 && matchIndex >= sampledCommitIndex;

@@ -262,6 +262,10 @@ final class Participant {
     } else {
       context.sender().sendAfterSync(log, leader, new RaftMessage.AppendAccepted(matchIndex));
     }
+    if (context.wal().isDiskFull()) {
+      // Otherwise the leader would send entries until its next heartbeat is answered.
+      respondToHeartbeat(leader, 0);
+    }
   }
 
   private void onHeartbeat(Member leader, RaftMessage.Heartbeat heartbeat) {

@@ -3,6 +3,7 @@ package io.epochsync.consensus.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.epochsync.consensus.ReplicaStatus;
 import io.epochsync.consensus.UnavailableException;
 import io.epochsync.consensus.simulated.SimulatedDisk;
 import java.nio.charset.StandardCharsets;
@@ -53,6 +54,22 @@ final class DiskFaultTest {
     cluster.getNode(1).machine.killProcess();
     cluster.scheduler.runFor(3_000);
     assertThat(cluster.writeEntries(1)).isEqualTo(index + 1);
+  }
+
+  @Test
+  void leaderCountsEachEntryThatAFullFollowerLacksAtOnce() {
+    follower.machine.getDisk().limitFreeBytes(2_000);
+    cluster.scheduler.runFor(3_000);
+    cluster.await(cluster.propose(leader, 0, "entry"));
+    long entryBytes = sumBacklogBytes();
+    cluster.await(cluster.propose(leader, 0, "entry"));
+
+    assertThat(entryBytes).isPositive();
+    assertThat(sumBacklogBytes()).isEqualTo(2 * entryBytes);
+
+    follower.machine.getDisk().removeSpaceLimit();
+    cluster.awaitConvergence();
+    assertThat(sumBacklogBytes()).isZero();
   }
 
   @Test
@@ -186,6 +203,12 @@ final class DiskFaultTest {
         .filteredOn(node -> !node.rebuildReasons.isEmpty())
         .hasSize(failedCount == 1 ? 1 : 0);
     assertThat(leader.getReplica().isServing()).isEqualTo(failedCount == 1);
+  }
+
+  private long sumBacklogBytes() {
+    return leader.getReplica().getStatus().followers().values().stream()
+        .mapToLong(ReplicaStatus.Progress::backlogBytes)
+        .sum();
   }
 
   private static void corruptMarker(TestNode node) {

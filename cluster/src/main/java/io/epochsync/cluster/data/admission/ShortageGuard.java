@@ -1,5 +1,6 @@
 package io.epochsync.cluster.data.admission;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.epochsync.cluster.runtime.RpcTypes;
@@ -17,12 +18,14 @@ import io.epochsync.protocol.ErrorCode;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -38,20 +41,22 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A node whose disk is full gets no entries, and must store them all when a second replica
  * fails. The partitions with a replica on it therefore accept no new data, also as copies, while
- * that backlog is at its limit.
+ * that backlog is at its limit. The node learns its size from the responses to one announcement,
+ * and refuses more with the next, so each shard bounds what it adds meanwhile. As a leader, the
+ * node would store every entry until it hands over, so it accepts no new data.
  */
 public final class ShortageGuard {
   static final long INTERVAL_MILLIS = 500;
   private static final long ANNOUNCEMENT_LIFETIME_MILLIS = 4 * INTERVAL_MILLIS;
-
-  /** A backlog is polled by one announcement and refused by the next, and grows meanwhile. */
-  private static final long BACKLOG_INTERVAL_MILLIS = 50;
 
   /**
    * A backlog is stored in the log, a segment, the feed and the patient's rows, and so is what the
    * node has not flushed yet. It also grows until its refusal is announced.
    */
   private static final int BACKLOG_SPACE_FACTOR = 16;
+
+  /** All shards together let a backlog exceed the size that its node knows by this much. */
+  private static final long MAX_BACKLOG_GROWTH_BYTES = 8 << 20;
 
   /** A backlog leaves this fraction of the disk's reserve for removals. */
   private static final int BACKLOG_RESERVE_DIVISOR = 10;
@@ -79,7 +84,6 @@ public final class ShortageGuard {
   private final Map<Integer, Long> withheldBytesByNode = new HashMap<>();
 
   private boolean hasAnnouncedShortage;
-  private boolean hasAnnouncedFullBacklog;
 
   /** {@code shortage} is null if it has ended. */
   private record Announcement(
@@ -90,12 +94,23 @@ public final class ShortageGuard {
 
   private record Response(boolean isRequired, long withheldBytes) {}
 
+  /**
+   * @param reportedBacklogBytes this shard's response to the announcement
+   * @param maxBacklogBytes this shard's limit for that size until the next announcement
+   */
   private record NodeShortage(
       int node,
       Shortage shortage,
       boolean isRequired,
       boolean hasFullBacklog,
+      long reportedBacklogBytes,
+      long maxBacklogBytes,
       long receivedMillis) {
+    NodeShortage withFullBacklog() {
+      return new NodeShortage(
+          node, shortage, isRequired, true, reportedBacklogBytes, maxBacklogBytes, receivedMillis);
+    }
+
     boolean blocksPartition(List<Integer> replicaNodes) {
       return (isRequired && shortage.kind() == Shortage.Kind.DISK_RESERVE)
           || ((isRequired || hasFullBacklog) && replicaNodes.contains(node));
@@ -133,7 +148,8 @@ public final class ShortageGuard {
         (node, bytes) -> {
           recordAnnouncement(node, ANNOUNCEMENT_CODEC.decode(bytes));
           return completedFuture(
-              RESPONSE_CODEC.encode(new Response(requiresNode(node), sumWithheldBytes(node))));
+              RESPONSE_CODEC.encode(
+                  new Response(requiresNode(node), summarizeBacklogs(node).getSum())));
         });
   }
 
@@ -152,6 +168,10 @@ public final class ShortageGuard {
     if (shortagesByNode.isEmpty()) {
       return null;
     }
+    int localNode = view.getLocalNode();
+    if (lacksDisk(localNode) && host.getLogStatus().isDiskFull()) {
+      return createRefusal(partition, List.of(requireNonNull(shortagesByNode.get(localNode))));
+    }
     List<Integer> voters = view.getVoterNodes(partition);
     List<NodeShortage> causes =
         voters.stream().map(shortagesByNode::get).filter(Objects::nonNull).toList();
@@ -159,6 +179,9 @@ public final class ShortageGuard {
       List<Integer> replicaNodes = view.getReplicaNodes(partition);
       causes =
           shortagesByNode.values().stream()
+              .map(
+                  shortage ->
+                      replicaNodes.contains(shortage.node) ? checkBacklog(shortage) : shortage)
               .filter(shortage -> shortage.blocksPartition(replicaNodes))
               .toList();
     }
@@ -207,31 +230,10 @@ public final class ShortageGuard {
           Shortage shortage = config.shortage().get().orElse(null);
           if (shard.isMain() && (shortage != null || hasAnnouncedShortage)) {
             announceShortage(shortage);
-            scheduleBacklogPoll(INTERVAL_MILLIS / BACKLOG_INTERVAL_MILLIS - 1);
           }
           hasAnnouncedShortage = shortage != null;
           capacities.pollNodes();
           schedule();
-        });
-  }
-
-  /** Announces more often while the disk is full and the backlog can still reach its limit. */
-  private void scheduleBacklogPoll(long remainingCount) {
-    loop.schedule(
-        BACKLOG_INTERVAL_MILLIS,
-        () -> {
-          Shortage shortage = config.shortage().get().orElse(null);
-          if (shortage == null) {
-            return;
-          }
-          if (isSavingSpace()
-              && !hasAnnouncedFullBacklog
-              && config.disk().findSpace().filter(this::fitsBacklog).isPresent()) {
-            announceShortage(shortage);
-          }
-          if (remainingCount > 1) {
-            scheduleBacklogPoll(remainingCount - 1);
-          }
         });
   }
 
@@ -247,8 +249,34 @@ public final class ShortageGuard {
               announcement.shortage,
               announcement.isRequired,
               announcement.hasFullBacklog,
+              summarizeBacklogs(node).getSum(),
+              computeMaxBacklogBytes(node, announcement),
               loop.getMonotonicMillis()));
     }
+  }
+
+  /** The growth is divided among the partitions of {@code node}, and pooled within a shard. */
+  private long computeMaxBacklogBytes(int node, Announcement announcement) {
+    NodeShortage previous = shortagesByNode.get(node);
+    long knownBytes = previous == null ? 0 : previous.reportedBacklogBytes;
+    boolean exceedsFreeSpace =
+        knownBytes > 0 && !announcement.hasBacklogSpace && !announcement.hasFullBacklog;
+    if (exceedsFreeSpace) {
+      return Long.MAX_VALUE;
+    }
+    long partitionCount =
+        IntStream.range(0, view.getPartitionCount())
+            .filter(partition -> view.getReplicaNodes(partition).contains(node))
+            .count();
+    long ledCount = Math.max(1, summarizeBacklogs(node).getCount());
+    return knownBytes + MAX_BACKLOG_GROWTH_BYTES * ledCount / Math.max(ledCount, partitionCount);
+  }
+
+  private NodeShortage checkBacklog(NodeShortage latest) {
+    return lacksDisk(latest.node)
+            && summarizeBacklogs(latest.node).getSum() > latest.maxBacklogBytes
+        ? latest.withFullBacklog()
+        : latest;
   }
 
   /** Returns whether a partition that this shard leads needs {@code node} for a majority. */
@@ -259,14 +287,14 @@ public final class ShortageGuard {
         .anyMatch(status -> 2 * countWorkingVoters(status) <= status.voters().size());
   }
 
-  /** Returns the size of the entries that this shard's leaders withhold from {@code node}. */
-  private long sumWithheldBytes(int node) {
+  /** Has one size for each of this shard's leaders with a follower on {@code node}. */
+  private LongSummaryStatistics summarizeBacklogs(int node) {
     return leaderStatuses
         .get()
         .flatMap(status -> status.followers().entrySet().stream())
         .filter(follower -> follower.getKey().node() == node)
-        .mapToLong(follower -> follower.getValue().withheldBytes())
-        .sum();
+        .mapToLong(follower -> follower.getValue().backlogBytes())
+        .summaryStatistics();
   }
 
   /** A refusal would save nothing if the backlog already exceeds the free space. */
@@ -274,11 +302,7 @@ public final class ShortageGuard {
     long backlogBytes = sumBacklogBytes();
     return backlogBytes > 0
         && BACKLOG_SPACE_FACTOR * backlogBytes > getUsableBytes(space)
-        && fitsBacklog(space);
-  }
-
-  private boolean fitsBacklog(DiskSpace space) {
-    return sumBacklogBytes() < space.freeBytes();
+        && backlogBytes < space.freeBytes();
   }
 
   /** Returns whether this node's backlog is known, and fits its log and its store once each. */
@@ -318,14 +342,13 @@ public final class ShortageGuard {
         shortage != null
             && shortage.kind() != Shortage.Kind.MEMORY
             && !host.getLogStatus().isDiskExhausted();
-    hasAnnouncedFullBacklog =
-        canStoreEntries && config.disk().findSpace().filter(this::hasFullBacklog).isPresent();
     byte[] request =
         ANNOUNCEMENT_CODEC.encode(
             new Announcement(
                 shortage,
                 canStoreEntries && !requiringNodes.isEmpty(),
-                hasAnnouncedFullBacklog,
+                canStoreEntries
+                    && config.disk().findSpace().filter(this::hasFullBacklog).isPresent(),
                 canStoreEntries
                     && config.disk().findSpace().filter(this::hasBacklogSpace).isPresent()));
     requiringNodes.retainAll(view.getNodes());
