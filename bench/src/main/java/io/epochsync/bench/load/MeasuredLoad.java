@@ -23,6 +23,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -58,6 +59,9 @@ public final class MeasuredLoad {
    * block the loop of all live writes. See journal/write-latency.md.
    */
   private static final double PRECONNECTED_WRITE_SECONDS = 1.25;
+
+  private static final Set<String> TIMELINE_OPERATIONS =
+      Set.of(Metrics.LIVE_WRITE, Metrics.LIVE_POLL, Metrics.LIVE_LISTING);
 
   private static final int CONCURRENT_NODE_COUNT = 64;
   private static final int VERIFY_CONCURRENCY = 256;
@@ -221,13 +225,16 @@ public final class MeasuredLoad {
     pollConnector.close();
     adminPool.close();
     for (Latency latency : latencies) {
-      if (latency.operation.equals(Metrics.LIVE_WRITE)) {
-        long interval =
-            Math.floorDiv(
-                latency.dueMicros - stormStartMicros,
-                RunClock.toMicros(Metrics.TIMELINE_INTERVAL_SECONDS));
+      long interval =
+          Math.floorDiv(
+              latency.dueMicros - stormStartMicros,
+              RunClock.toMicros(Metrics.TIMELINE_INTERVAL_SECONDS));
+      if (TIMELINE_OPERATIONS.contains(latency.operation)) {
         tally.recordValue(
-            Metrics.LIVE_WRITE_TIMELINE + interval * Metrics.TIMELINE_INTERVAL_SECONDS,
+            Metrics.TIMELINE
+                + latency.operation
+                + "."
+                + interval * Metrics.TIMELINE_INTERVAL_SECONDS,
             latency.answeredMicros - latency.dueMicros);
       }
       if (latency.dueMicros >= stormStartMicros) {
@@ -330,12 +337,11 @@ public final class MeasuredLoad {
       scheduleRepeatedly(
           firstMicros,
           RunClock.toMicros(workload.livePollSeconds()),
-          dueMicros ->
-              latencies.add(
-                  new Latency(
-                      Metrics.LIVE_POLL,
-                      dueMicros,
-                      tablet.synchronize(pollPool, List.of(), false).endMicros())));
+          dueMicros -> {
+            SyncClaim claim = tablet.synchronize(pollPool, List.of(), false);
+            latencies.add(new Latency(Metrics.LIVE_LISTING, dueMicros, claim.pushedMicros()));
+            latencies.add(new Latency(Metrics.LIVE_POLL, dueMicros, claim.endMicros()));
+          });
     }
   }
 

@@ -14,8 +14,8 @@ public final class Metrics {
   /** The prefix of the acknowledgement latencies, by operation, after the last catch-up. */
   public static final String AFTER_STORM_LATENCY = "afterStormLatency.";
 
-  /** The prefix of the live writes' latencies, by the first second of their interval. */
-  public static final String LIVE_WRITE_TIMELINE = "liveWriteTimeline.";
+  /** The prefix of the latencies by operation, a dot and the first second of their interval. */
+  public static final String TIMELINE = "timeline.";
 
   public static final int TIMELINE_INTERVAL_SECONDS = 5;
 
@@ -31,6 +31,9 @@ public final class Metrics {
   public static final String LIVE_WRITE = "LIVE_WRITE";
 
   public static final String LIVE_POLL = "LIVE_POLL";
+
+  /** The first step of a poll, which includes any handshake. */
+  public static final String LIVE_LISTING = "LIVE_LISTING";
 
   public static final String CHANGE_PROPAGATION = "changePropagation";
   public static final String REMOVAL_PROPAGATION = "removalPropagation";

@@ -61,7 +61,9 @@ public final class Report {
     addWarnings(usage);
     addHeadlines(usage.storm);
     addDistributions();
-    addTimeline();
+    addTimeline("liveWriteTimelineMillis", Metrics.LIVE_WRITE);
+    addTimeline("livePollTimelineMillis", Metrics.LIVE_POLL);
+    addTimeline("liveListingTimelineMillis", Metrics.LIVE_LISTING);
     if (workload.awaitErasure()) {
       addErasure();
     }
@@ -227,14 +229,12 @@ public final class Report {
                     MILLISECOND));
   }
 
-  private void addTimeline() {
-    ObjectNode timeline = root.putObject("liveWriteTimelineMillis");
-    tally.listHistograms(Metrics.LIVE_WRITE_TIMELINE).stream()
+  private void addTimeline(String key, String operation) {
+    ObjectNode timeline = root.putObject(key);
+    String prefix = Metrics.TIMELINE + operation + ".";
+    tally.listHistograms(prefix).stream()
         .sorted(Comparator.comparingLong(Long::parseLong))
-        .forEach(
-            second ->
-                addDistribution(
-                    timeline, second, Metrics.LIVE_WRITE_TIMELINE + second, MILLISECOND));
+        .forEach(second -> addDistribution(timeline, second, prefix + second, MILLISECOND));
   }
 
   private void addErasure() {
