@@ -19,4 +19,4 @@ CPU time to encrypt 6,000 rows of 20 kB in a new process, in two runs each:
 
 Hermes 0.12 needs 7 to 8 ms for one such row with `@noble/ciphers`, and 10 to 11 ms to decompress as much text. So it misses the target of 20% unless the link is the limit, or the application installs a native `crypto.subtle`.
 A new JVM pays about 0.2 s for any size, most likely until HotSpot reaches the intrinsics. On an idle machine that is 20% of the median first sync of 1,500 patients on loopback (14, 20 and 32% in the pairs), and 5% with 6,000.
-The earlier 18 and 46% came from a loaded machine. Chromium's three pairs with 6,000 patients had 4, 25 and 56%, which was not investigated. [encryption.md](../docs/applications/encryption.md#performance) has the figures.
+The earlier 18 and 46% came from a loaded machine. Chromium's three pairs with 6,000 patients had 4, 25 and 56%, which was not investigated. [past-results.md](past-results.md#encrypted-stores) has the figures.

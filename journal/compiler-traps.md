@@ -13,7 +13,7 @@ its intrinsics, and it came back in a row of five changes that were measured onl
 
 The four options ran at the same time, each on 8 cores of a virtual machine without other jobs, once for each load and with zero violations. Three
 servers had 2 cores each, with TLS. The storm was the servers' first, with 16 partitions, 2 shards, 4,000 tablets and 6,200 live writes/s. The last
-three rows are the write loads of [docs/reference/performance.md](../docs/reference/performance.md).
+three rows are the write loads of [the comparison with peers](past-results.md#peers).
 
 | Trap limit | 0 | **1** | The default | The default, without C1's branch profile |
 | --- | --- | --- | --- | --- |
@@ -46,7 +46,7 @@ Three nodes with heaps of 384 MiB applied a push of 8.0 MB with 2 million names 
 
 ## Writes, against release 0.2.0
 
-These runs of `f006b1a1` have only the write loads of [docs/reference/performance.md](../docs/reference/performance.md), and the generator has 2 cores. None found a violation.
+These runs of `f006b1a1` have only the write loads of [the comparison with peers](past-results.md#peers), and the generator has 2 cores. None found a violation.
 
 | Writes per server CPU-second | `f006b1a1` | 0.2.0 |
 | --- | --- | --- |

@@ -70,7 +70,7 @@ They share log entries and frames already. At full size, 64 partitions have 4,09
 
 ## Together
 
-These are the write loads of [docs/reference/performance.md](../docs/reference/performance.md), shortened, with three nodes and the generator on four cores. The builds alternated, and
+These are the write loads of [the comparison with peers](past-results.md#peers), shortened, with three nodes and the generator on four cores. The builds alternated, and
 all runs had zero violations. `87fe5d29` also has shards, the cache outside the heap, and other compaction.
 
 | | `ec8facb` | `87fe5d29` |

@@ -60,4 +60,4 @@ All had 12 servers with 4 cores, 64 partitions and heaps of 6 GiB. The checked r
 
 The last row has three changes whose gains were not measured alone: a first pull waits for its store's registration, compaction runs at 2 MiB/s on a saturated machine, and a poll's only page goes ahead
 of catch-ups. Of the 48 cores, the tunnel took 10, the hypervisor 5, the compiler 4 to 5, the state threads 10, HTTP 8 and the workers 4. The runs after loading also had G1's marking, compaction and two slower machines.
-Whether they trimmed indexes is unknown. The changes above have run on separate machines only [at a quarter of the size](../docs/reference/performance.md#results).
+Whether they trimmed indexes is unknown. The changes above have run on separate machines only [at a quarter of the size](past-results.md).

@@ -10,7 +10,7 @@ for a team of 1,500. The server was idle: the link carried other patients. After
 One page sends the requested states at the head of the feed, and moves only the cursor's access epoch. [protocol.md](../docs/internals/protocol.md#priority-pages) has the rules.
 The ordinary pages stay complete by themselves, which the simulation checks by leaving priority states out of its model of each reader.
 
-With it, the 8 patients take 1.4 to 2.1 s in both clients, with 1,500 and with 6,000 patients ([figures](../docs/applications/priority-patients.md#performance)).
+With it, the 8 patients take 1.4 to 2.1 s in both clients, with 1,500 and with 6,000 patients ([figures](past-results.md#priority-patients)).
 About 0.65 s of that is the download of 80 kB, and most of the rest is round trips: one or two connections, the team list, the pull, and the confirmation of a late page.
 
 These choices were made from histories, and not measured against their alternatives:

@@ -5,7 +5,7 @@
 The target is twice as many queued writes per server CPU-second as 0.1.0, with TLS and 3 replicas.
 **It is missed: the rate is 0.71 times that of 0.1.0.**
 
-This is one run each of the loads in [docs/reference/performance.md](../docs/reference/performance.md), with no violation. The two runs overlapped on the same six
+This is one run each of the loads in [the comparison with peers](past-results.md#peers), with no violation. The two runs overlapped on the same six
 cores of a busy machine, with unpinned servers whose JVMs were told of two processors.
 
 | Microseconds per write, on all nodes | 0.1.0 | After the changes below |

@@ -118,7 +118,7 @@ Each row is one full run, and the changes in a row were not measured separately.
 
 ## Left
 
-- The goals of 5 s and 25 ms are missed at 7.2 s and 52 ms. The former is 1.6 times [the roofline](../docs/reference/performance.md#roofline). Live writes have a p99 of
+- The goals of 5 s and 25 ms are missed at 7.2 s and 52 ms. The former is 1.6 times [the roofline](past-results.md#roofline). Live writes have a p99 of
   about 25 ms or more even without a storm.
 - `concentrated-storm` and `hot-teams` miss 10 s with all cores busy; the I/O and state threads each have about a third of the samples. Spilling to idle followers gave 14.8 and
   28.3 s. Spilling by team, with larger slices, gave 12.2 to 13.0 s and 12.4 to 14.5 s. Neither is shown to be a hardware limit: at nginx's cost, their bytes need 2.6 and 3.6 s

@@ -3,7 +3,7 @@
 ## Problem
 
 Near `baseline`, the reference storm at scale 0.125 had a p99 of 48 s and cost 337 CPU-seconds ([baseline.md](baseline.md)).
-[docs/reference/performance.md](../docs/reference/performance.md) has the roofline and the current figures.
+[past-results.md](past-results.md#roofline) has the roofline, and [the manual](../docs/reference/performance.md) the current figures.
 
 **Most runs below are single runs on a machine with a load average of 25 to 60 on 32 cores.** Similar builds varied from 55
 to 91 CPU-seconds there. Only the factorial test at the end separates changes from noise, and it reversed two decisions
