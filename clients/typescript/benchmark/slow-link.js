@@ -101,7 +101,8 @@ async function measurePriorityPatients(run) {
 /** Times first syncs without the throttle, which would hide the cost of encryption. */
 async function measureEncryption(run) {
   const figures = {};
-  for (const name of ['plain', 'encrypted']) {
+  // The second sync meets the disk's writeback of the first, so the order alternates.
+  for (const name of run.number % 2 ? ['plain', 'encrypted'] : ['encrypted', 'plain']) {
     const storeDirectory = join(run.storeDirectory, name);
     figures[`${name} sync`] = await runApplication({ ...run, storeDirectory }, runSync, {
       isEncrypted: name === 'encrypted',
@@ -188,7 +189,7 @@ async function measureStage(stage, team, measures, getSourceDirectory) {
         if (getSourceDirectory) {
           cpSync(getSourceDirectory(platform), storeDirectory, { recursive: true });
         }
-        const figures = await measures[name]({ platform, team, storeDirectory });
+        const figures = await measures[name]({ platform, team, storeDirectory, number: run });
         rmSync(storeDirectory, { recursive: true, force: true });
         console.error(stage, platform, JSON.stringify(figures));
         for (const [figure, value] of Object.entries(figures)) {
