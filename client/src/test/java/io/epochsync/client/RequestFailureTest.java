@@ -198,6 +198,22 @@ final class RequestFailureTest extends ScriptedClientTest {
   }
 
   @Test
+  void largePushOfFollowingClientOutlivesSyncAndItsTimeout() {
+    writeNote("q1", 600_000);
+    startFollowing();
+    ManualTransport.Exchange push = transport.getOpen(PUSH);
+
+    CompletableFuture<Void> sync = client.sync(Duration.ofSeconds(1));
+    scheduler.advance(1_000);
+
+    assertThat(sync).isCompletedExceptionally();
+    assertThat(transport.getOpen(PUSH)).isSameAs(push);
+    push.respond(200, APPLIED);
+    scheduler.advance(0);
+    assertThat(notifications).contains("resolved APPLIED");
+  }
+
+  @Test
   void syncDefersLargeWriteThatFitsTheGrownBatch() {
     IntStream.range(0, 2).forEach(index -> writeNote("q" + index, 40_000));
     startFollowing();
