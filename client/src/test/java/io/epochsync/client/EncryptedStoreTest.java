@@ -55,7 +55,7 @@ final class EncryptedStoreTest {
 
   @Test
   void encryptsPendingAttachment() throws IOException {
-    byte[] bytes = "secret pixels ".repeat(30_000).getBytes(StandardCharsets.UTF_8);
+    byte[] bytes = "secret pixels ".repeat(90_000).getBytes(StandardCharsets.UTF_8);
     try (OfflineClient client = openClient()) {
       client.queue.enqueue(
           Edit.of("p1", createNote("photo", "wound"))

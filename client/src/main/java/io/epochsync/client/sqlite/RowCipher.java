@@ -50,14 +50,18 @@ interface RowCipher {
     private static final int TAG_BYTES = 16;
 
     /**
-     * HotSpot uses the CPU's AES instructions only after many calls, so short ones get there
-     * sooner.
+     * HotSpot uses the CPU's AES instructions only after many calls, so the first bytes are
+     * encrypted in very short ones. See journal/client-encryption.md.
      */
+    private static final int WARM_UP_BYTES = 1 << 20;
+
+    private static final int WARM_UP_STEP_BYTES = 64;
     private static final int STEP_BYTES = 1024;
 
     private final SecureRandom random = new SecureRandom();
     private final SecretKeySpec key;
     private final Cipher cipher;
+    private long encryptedBytes;
 
     AesGcm(byte[] encryptionKey) {
       if (encryptionKey.length != KEY_BYTES) {
@@ -85,9 +89,12 @@ interface RowCipher {
       try {
         initialize(Cipher.ENCRYPT_MODE, table, rowId, stored);
         int position = NONCE_BYTES;
-        for (int start = 0; start < plaintext.length; start += STEP_BYTES) {
-          int length = Math.min(STEP_BYTES, plaintext.length - start);
+        for (int start = 0; start < plaintext.length; ) {
+          int stepBytes = encryptedBytes < WARM_UP_BYTES ? WARM_UP_STEP_BYTES : STEP_BYTES;
+          int length = Math.min(stepBytes, plaintext.length - start);
           position += cipher.update(plaintext, start, length, stored, position);
+          start += length;
+          encryptedBytes += length;
         }
         cipher.doFinal(stored, position);
         return stored;
