@@ -2,6 +2,7 @@ package io.epochsync.cluster.control.controller;
 
 import io.epochsync.cluster.api.ClusterStatus.NodeHealth;
 import io.epochsync.cluster.api.ClusterStatus.NodeMode;
+import io.epochsync.cluster.control.planning.BacklogPlanner;
 import io.epochsync.cluster.control.planning.CopysetPlanner;
 import io.epochsync.cluster.control.planning.FeatureLevelPlanner;
 import io.epochsync.cluster.control.planning.LeaderPlanner;
@@ -38,8 +39,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Runs the planners in order of priority, once per heartbeat interval, for one leader of the
- * controller: node records, replica moves, the leaders of nodes, copysets, the leader counts of
- * shards, and load only when nothing else is due. Runs on the event loop.
+ * controller: node records, replica moves, waiting pushes, the leaders of nodes, copysets, the
+ * leader counts of shards, and load only when nothing else is due. Runs on the event loop.
  */
 final class Balancer {
   private static final Logger LOGGER = LoggerFactory.getLogger(Balancer.class);
@@ -61,6 +62,7 @@ final class Balancer {
   private final FailureDetector detector;
   private final HintTable hints;
   private final NodeSpeeds speeds = new NodeSpeeds();
+  private final BacklogPlanner backlogs = new BacklogPlanner();
   private final BulkPeriod bulkPeriod = new BulkPeriod();
   private final Map<Integer, List<LeaderTransfer>> transfersBySource = new HashMap<>();
   private Observation observation = new Observation(List.of());
@@ -118,6 +120,7 @@ final class Balancer {
             .map(detector::getReport)
             .toList();
     bulkPeriod.recordReports(reports);
+    backlogs.recordReports(reports, nowMillis);
     if (speeds.recordReports(reports, bulkPeriod.hasClusterBacklog())) {
       nextTransferRound = round;
     }
@@ -190,7 +193,10 @@ final class Balancer {
 
   private List<StateRecord> planGroups() {
     ReplicaPlanner.Plan moves = planMoves();
-    if (round < nextTransferRound) {
+    if (round >= lastCountTransferRound + TRANSFER_ROUNDS) {
+      addTransfers(backlogs.planTransfers(state, observation, speeds), "waiting pushes");
+    }
+    if (round < nextTransferRound || (backlogs.hasRecentTransfers() && !hasSlowLeader())) {
       return moves.placements();
     }
     nextTransferRound = round + TRANSFER_ROUNDS;
@@ -205,6 +211,11 @@ final class Balancer {
     Rebalancing plan = planRebalancing(moves.hasConverged());
     addTransfers(plan.transfers(), plan.balancedQuantity());
     return plan.swaps().isEmpty() ? moves.placements() : plan.swaps();
+  }
+
+  private boolean hasSlowLeader() {
+    return speeds.listSlowNodes().stream()
+        .anyMatch(node -> detector.getReport(node).countPartitionLeaders() > 0);
   }
 
   private void addTransfers(List<LeaderTransfer> transfers, String balancedQuantity) {

@@ -23,8 +23,10 @@ final class NodeComparison {
   /** Pressure must last for a minute, because a storm's last nodes can be those with most work. */
   private static final double PRESSURE_WEIGHT = 1.0 / 30;
 
-  /** A core takes about 8 s for these, so queues that end within 2 s of each other are equal. */
-  private static final double BASE_PUSHES_PER_CORE = 600;
+  /** A core takes about a second for these. */
+  private static final int TOLERATED_PUSHES_PER_CORE = 67;
+
+  private static final double MAX_PUSH_RATIO = 1.11;
 
   private static final Delay SYNC = new Delay("a sync of its log", 25, 250, 4);
   private static final Delay ROUND_TRIP = new Delay("a round trip to it", 40, 250, 4);
@@ -114,7 +116,7 @@ final class NodeComparison {
       case ROUND_TRIP -> compareRoundTrips(report, peers);
       case REQUESTS -> compareRequests(report, peers, speed);
       case PRESSURE -> comparePressure(cpu, speed);
-      case WAITING_PUSHES -> compareWaitingPushes(report, speed);
+      case WAITING_PUSHES -> Sample.NORMAL;
     };
   }
 
@@ -179,22 +181,11 @@ final class NodeComparison {
             "it has " + Math.round(100 * ratio) + "% of its peers' CPU pressure");
   }
 
-  /**
-   * This covers whatever lets a node fall behind in a storm, because waiting pushes, unlike pulls,
-   * can move only with their leader. As with the pressure, the sample corrects {@code speed}.
-   */
-  private Sample compareWaitingPushes(NodeReport report, double speed) {
-    long count = report.pressure().waitingPushCount();
-    if (count <= medianWaitingPushCount) {
-      return Sample.NORMAL;
-    }
-    double baseCount = BASE_PUSHES_PER_CORE * Math.max(1, medianCoreCount);
-    return new Sample(
-        Math.max(
-            NodeSpeeds.MIN_SPEED,
-            speed * (baseCount + medianWaitingPushCount) / (baseCount + count)),
-        1,
-        count + " pushes wait on it, and " + medianWaitingPushCount + " on its peers");
+  /** Returns whether clearly more pushes wait on the node than on the median one. */
+  boolean isBehind(NodeReport report) {
+    return report.pressure().waitingPushCount()
+        > MAX_PUSH_RATIO * medianWaitingPushCount
+            + TOLERATED_PUSHES_PER_CORE * Math.max(1, medianCoreCount);
   }
 
   /** The nodes of a distant zone are compared with each other. */

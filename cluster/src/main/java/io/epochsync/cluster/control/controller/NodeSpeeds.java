@@ -40,11 +40,6 @@ final class NodeSpeeds implements LeaderCapacity {
   /** That pressure rises at once, and falls over about this many reports. */
   private static final int DECAY_REPORTS = 3;
 
-  /**
-   * A node whose waiting pushes suggest less speed gets no leaders, even before its speed falls.
-   */
-  private static final double MIN_INTAKE_PROGRESS = 0.9;
-
   private record Fall(TrackedNode node, SpeedEstimate estimate, Sample sample) {}
 
   private final Map<Integer, TrackedNode> nodes = new HashMap<>();
@@ -177,9 +172,7 @@ final class NodeSpeeds implements LeaderCapacity {
         NodeReport latest, NodeComparison comparison, boolean hasClusterBacklog) {
       if (latest != report) {
         report = latest;
-        isBehind =
-            comparison.compareNode(latest, NodeSpeed.Signal.WAITING_PUSHES, 1).speed()
-                < MIN_INTAKE_PROGRESS;
+        isBehind = comparison.isBehind(latest);
         int permille = latest.pressure().cpu().pressurePermille();
         pressurePermille =
             Math.max(permille, pressurePermille + (permille - pressurePermille) / DECAY_REPORTS);

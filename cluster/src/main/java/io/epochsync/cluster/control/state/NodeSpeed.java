@@ -30,6 +30,7 @@ public record NodeSpeed(int permille, Signal signal, String reason) {
     REQUESTS,
     @Tag(5)
     PRESSURE,
+    /** Only a controller of an earlier release lowers a speed by it. */
     @Tag(6)
     WAITING_PUSHES
   }

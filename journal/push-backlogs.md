@@ -1,0 +1,1 @@
+# Push backlogs after a loss, and on uneven machines
