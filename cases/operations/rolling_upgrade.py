@@ -1,8 +1,10 @@
 """A cluster is upgraded one node at a time, under load and with a running backup, as docs/operations/upgrading.md describes.
 
 No write fails for good, no tablet resyncs, and the backup has every write. Both releases send snapshots to the other.
+Tablets with the previous release's libraries follow throughout, and the new libraries then open their stores.
 """
 
+import contextlib
 import itertools
 import json
 import random
@@ -16,26 +18,28 @@ from datetime import datetime
 from case_support import erase_patients, start_command, wait_for_output
 from checks import assert_equal, assert_true, log_message, run_scenarios, wait_until
 from cluster import DISTRIBUTION, create_mutation
-from distribution import build_previous_level
+from device import Device
+from distribution import build_drivers, build_previous_level
 from restorable_cluster import RestorableCluster
 
 TEAMS = ["north", "south", "east", "west"]
 TEAMS_BY_PATIENT = {f"{team}-patient": [team] for team in TEAMS} | {"shared": TEAMS[:2], "moving": TEAMS[2:3]}
 PAUSE_SECONDS = 0.1
+CLIENT_KINDS = ("java", "node")
 
 
 class Load:
-    """Writes to every patient, reassigns one of them, and pulls every team, each on its own thread."""
+    """Writes to every patient, reassigns one of them, pulls every team, and writes on tablets, each on a thread."""
 
-    def __init__(self, cluster, token):
-        self.cluster, self.token = cluster, token
+    def __init__(self, cluster, token, tablets):
+        self.cluster, self.token, self.tablets = cluster, token, tablets
         self.records_by_patient = {patient: set() for patient in TEAMS_BY_PATIENT}
         self.pulled_records_by_patient = {patient: [] for patient in TEAMS_BY_PATIENT}
         self.cursors = {team: cluster.pull_until_current(team, token)[1] for team in TEAMS}
         self.destinations = itertools.cycle(TEAMS[2:])
         self.stop_event = threading.Event()
         self.pool = ThreadPoolExecutor()
-        steps = (self.write_records, self.move_patient, self.pull_teams)
+        steps = (self.write_records, self.move_patient, self.pull_teams, self.write_notes)
         self.step_counts = dict.fromkeys(steps, 0)
         self.futures = [self.pool.submit(self.repeat_step, step) for step in steps]
 
@@ -53,6 +57,10 @@ class Load:
         assert_equal({result["status"] for result in results}, {"applied"}, f"statuses of {results}")
         for records in self.records_by_patient.values():
             records.add(record)
+
+    def write_notes(self):
+        for tablet in self.tablets:
+            tablet.write_note()
 
     def move_patient(self):
         self.cluster.call_admin("PUT", "patients/moving/teams", {"teams": [next(self.destinations)]})
@@ -98,6 +106,54 @@ class Load:
         for patient, records in self.records_by_patient.items():
             expected_records = {record: {"note": record} for record in records}
             assert_equal(cluster.get_records(patient), expected_records, f"records of {patient}")
+
+
+class Tablet:
+    """One store, which starts with the library of the distribution previous. It writes to its own patient."""
+
+    def __init__(self, cluster, kind, previous, exit_stack):
+        self.cluster, self.kind, self.exit_stack = cluster, kind, exit_stack
+        self.patient = f"{kind}-patient"
+        self.records = {}
+        cluster.assign_patients({self.patient: TEAMS[:1]})
+        self.open_store(Device(kind, previous, build_drivers(previous)))
+        self.device.call_method("sync")
+        self.initial_event_count = len(self.device.call_method("listEvents"))
+        self.device.call_method("startFollowing")
+
+    def open_store(self, device):
+        self.device = self.exit_stack.enter_context(device)
+        device.open_store(self.cluster, self.cluster.sign_token(sub="nurse", device=self.kind), f"{self.kind}.db")
+
+    def write_note(self):
+        record = f"note-{len(self.records)}"
+        self.records[record] = {"note": record}
+        self.device.write_fields(self.patient, "create", record, self.records[record])
+
+    def read_charts(self):
+        return {patient: self.device.call_method("getRecords", patient) for patient in TEAMS_BY_PATIENT}
+
+    def check_sync(self, load, first_event_index):
+        self.device.call_method("sync")
+        assert_equal(self.device.call_method("listWrites"), [], f"unapplied writes of the {self.kind} client")
+        assert_equal(self.cluster.get_records(self.patient), self.records, f"records of {self.patient}")
+        for patient, chart in self.read_charts().items():
+            assert_equal(set(chart), load.records_by_patient[patient], f"{patient} in the {self.kind} client")
+        events = self.device.call_method("listEvents")[first_event_index:]
+        resyncs = [event for event in events if "resync" in event and "access_gained" not in event]
+        assert_equal(resyncs, [], f"resyncs of the {self.kind} client")
+
+    def upgrade_library(self, load):
+        """The load must have stopped. The previous library is killed with a queued write."""
+        self.check_sync(load, self.initial_event_count)
+        self.device.call_method("stopFollowing")
+        self.write_note()
+        charts = self.read_charts()
+        self.device.kill_process()
+        self.open_store(Device(self.kind))
+        assert_equal(self.read_charts(), charts, f"charts in the upgraded store of the {self.kind} client")
+        assert_equal(self.device.call_method("listWrites"), ["queued"], f"writes of the {self.kind} client")
+        self.check_sync(load, 0)
 
 
 def read_log(cluster, node):
@@ -157,8 +213,9 @@ def check_refusal(cluster, node, distribution, level):
 
 
 def list_missing_change_counts(cluster):
-    """Returns the member that level 6 adds, for the store of each team, or None where it is absent."""
+    """Returns the member that level 6 adds, for the load's store of each team, or None where it is absent."""
     stores = [store for team in TEAMS for store in cluster.call_admin("GET", f"teams/{team}/devices")["devices"]]
+    stores = [store for store in stores if store["device"] not in CLIENT_KINDS]
     assert_equal(len(stores), len(TEAMS), f"number of the stores {stores}")
     return [store.get("missingChangeCount") for store in stores]
 
@@ -198,6 +255,7 @@ def roll_cluster(cluster, load, previous, archive_options):
     stop_node(cluster, 0)
     check_refusal(cluster, 0, previous, level)
     start_node(cluster, load, 0, DISTRIBUTION)
+    rebuild_node(cluster, load, 1, DISTRIBUTION)
     assert_equal(cluster.call_admin("GET", "cluster")["featureLevel"], level, "featureLevel")
     assert_true(None not in list_missing_change_counts(cluster), "a store has lost its missingChangeCount")
     return backup
@@ -215,11 +273,15 @@ def wait_for_archive(cluster, archive_options):
 
 def check_upgrade():
     previous = build_previous_level()
-    with RestorableCluster(node_count=3, replica_count=3, distribution=previous) as cluster:
+    with (
+        RestorableCluster(node_count=3, replica_count=3, distribution=previous) as cluster,
+        contextlib.ExitStack() as exit_stack,
+    ):
         token = cluster.create_teams(TEAMS, "nurse")
         cluster.assign_patients(TEAMS_BY_PATIENT)
         archive_options = cluster.create_archive_options()
-        load = Load(cluster, token)
+        tablets = [Tablet(cluster, kind, previous, exit_stack) for kind in CLIENT_KINDS]
+        load = Load(cluster, token, tablets)
         try:
             backup = roll_cluster(cluster, load, previous, archive_options)
         finally:
@@ -227,12 +289,16 @@ def check_upgrade():
         log_message("completed steps:", {step.__name__: count for step, count in load.step_counts.items()})
         load.check_pulls()
         load.check_records(cluster)
+        for tablet in tablets:
+            tablet.upgrade_library(load)
         assert_true(cluster.wait_until_settled(), "the cluster did not settle at the end")
         assert_equal(backup.poll(), None, f"exit code of the backup ({backup.output_path.read_text()})")
         settings = {"restoreDataId": wait_for_archive(cluster, archive_options)["dataId"]}
     with RestorableCluster(cluster, settings) as restored:
         restored.run_command("restore", *archive_options)
         load.check_records(restored)
+        for tablet in tablets:
+            assert_equal(restored.get_records(tablet.patient), tablet.records, f"restored records of {tablet.patient}")
 
 
 run_scenarios({"rolling upgrade": check_upgrade})
