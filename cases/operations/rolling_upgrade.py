@@ -118,7 +118,8 @@ class Tablet:
         cluster.assign_patients({self.patient: TEAMS[:1]})
         self.open_store(Device(kind, previous, build_drivers(previous)))
         self.device.call_method("sync")
-        self.initial_event_count = len(self.device.call_method("listEvents"))
+        self.initial_resyncs = self.list_resyncs()
+        assert_true(self.initial_resyncs, f"the {kind} client has not reported the resyncs of its first sync")
         self.device.call_method("startFollowing")
 
     def open_store(self, device):
@@ -133,19 +134,21 @@ class Tablet:
     def read_charts(self):
         return {patient: self.device.call_method("getRecords", patient) for patient in TEAMS_BY_PATIENT}
 
-    def check_sync(self, load, first_event_index):
+    def list_resyncs(self):
+        events = self.device.call_method("listEvents")
+        return [event for event in events if "resync" in event and "access_gained" not in event]
+
+    def check_sync(self, load, expected_resyncs):
         self.device.call_method("sync")
         assert_equal(self.device.call_method("listWrites"), [], f"unapplied writes of the {self.kind} client")
         assert_equal(self.cluster.get_records(self.patient), self.records, f"records of {self.patient}")
         for patient, chart in self.read_charts().items():
             assert_equal(set(chart), load.records_by_patient[patient], f"{patient} in the {self.kind} client")
-        events = self.device.call_method("listEvents")[first_event_index:]
-        resyncs = [event for event in events if "resync" in event and "access_gained" not in event]
-        assert_equal(resyncs, [], f"resyncs of the {self.kind} client")
+        assert_equal(self.list_resyncs(), expected_resyncs, f"resyncs of the {self.kind} client")
 
     def upgrade_library(self, load):
         """The load must have stopped. The previous library is killed with a queued write."""
-        self.check_sync(load, self.initial_event_count)
+        self.check_sync(load, self.initial_resyncs)
         self.device.call_method("stopFollowing")
         self.write_note()
         charts = self.read_charts()
@@ -153,7 +156,7 @@ class Tablet:
         self.open_store(Device(self.kind))
         assert_equal(self.read_charts(), charts, f"charts in the upgraded store of the {self.kind} client")
         assert_equal(self.device.call_method("listWrites"), ["queued"], f"writes of the {self.kind} client")
-        self.check_sync(load, 0)
+        self.check_sync(load, [])
 
 
 def read_log(cluster, node):

@@ -28,7 +28,7 @@ record ReleaseFixture(List<Exchange> reads, List<Exchange> writes, List<String> 
   static final String BACKUP_DIRECTORY = "backups";
   static final String BACKUP_KEY_FILE = "backup.key";
 
-  /** This team, whose states are stored as bundles, is in the archives from release 0.5.0 on. */
+  /** This team, whose states are stored as bundles, is in the archives from feature level 5 on. */
   static final String BUNDLED_TEAM = "bundled";
 
   static final int BUNDLED_PATIENT_COUNT = 260;

@@ -42,13 +42,16 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Starts server processes on the directories that {@link FixtureGenerator} left after SIGKILL. */
+/**
+ * Starts server processes on the directories that {@link FixtureGenerator} left after SIGKILL. The
+ * archive {@code level-5} is from the last commit of that level, c9bbec8d.
+ */
 @Timeout(300)
 final class ReleasedDataIT {
   @TempDir private Path directory;
 
   @ParameterizedTest
-  @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"})
+  @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0", "level-5", "0.5.0"})
   void everythingThatAReleaseAcknowledgedIsOnEveryReplica(String release) throws Exception {
     ReleaseFixture fixture = ReleaseFixture.extractArchive(release, directory);
     LocalClusterOptions options = ReleaseFixture.createOptions(directory, "");
@@ -58,10 +61,19 @@ final class ReleasedDataIT {
             .findFirst()
             .orElseThrow();
     List<Exchange> reads = Lists.subtract(fixture.reads(), List.of(purges));
+    int level = release.equals("0.5.0") ? 6 : 5;
     List<Exchange> charts;
     try (LocalCluster cluster = LocalCluster.start(options)) {
+      assertThat(
+              ApiCall.ofAdminRead("teams/north/devices")
+                  .send(cluster, 0)
+                  .findValues("missingChangeCount")
+                  .stream()
+                  .anyMatch(JsonNode::isNumber))
+          .as("whether a store has a missingChangeCount")
+          .isEqualTo(level == 6);
       assertResponsesOnEveryNode(cluster, reads);
-      if (release.compareTo("0.5.0") >= 0) {
+      if (Set.of("level-5", "0.5.0").contains(release)) {
         assertResyncOfBundledTeam(cluster);
       }
       assertRetriesAreDuplicates(cluster, fixture.writes());
@@ -84,7 +96,7 @@ final class ReleasedDataIT {
       Conditions.waitUntil(
           "no replica waits or has diverged",
           () -> admin.readJson("status").get("isSettled").asBoolean());
-      assertThat(admin.runSuccessfully("status")).contains("feature level: 5");
+      assertThat(admin.runSuccessfully("status")).contains("feature level: " + level);
       admin.runSuccessfully("commit-feature-level 6");
       assertThat(admin.runSuccessfully("status")).contains("feature level: 6");
       assertRetriesAreDuplicates(cluster, fixture.writes());
@@ -93,7 +105,7 @@ final class ReleasedDataIT {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"0.3.0", "0.4.0", "0.5.0"})
+  @ValueSource(strings = {"0.3.0", "0.4.0", "level-5", "0.5.0"})
   void backupOfAReleaseIsRestored(String release) throws Exception {
     ReleaseFixture fixture = ReleaseFixture.extractArchive(release, directory);
     String archive = " " + BACKUP_DIRECTORY + " --key-file " + BACKUP_KEY_FILE;
@@ -124,7 +136,7 @@ final class ReleasedDataIT {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"0.3.0", "0.4.0", "0.5.0"})
+  @ValueSource(strings = {"0.3.0", "0.4.0", "level-5", "0.5.0"})
   void exportOfAReleaseContinuesAtItsCheckpoint(String release) throws Exception {
     ReleaseFixture.extractArchive(release, directory);
     try (Shell shell = new Shell(directory, Map.of());
