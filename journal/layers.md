@@ -42,7 +42,8 @@ Rejected:
 
 Tasks had their own fixed delays, from 20 ms to 2 s, and some never logged a lasting failure. `Retrier` has three policies. Their maximums are low, because the router has already retried for the request
 timeout when most failures arrive, and a longer delay would add to the recovery from a failover. There is no jitter, as before: each task has one attempt in flight. The effect on speed was not measured.
-Loops that poll for a condition keep their intervals.
+Loops that poll for a condition keep their intervals: `CloneCheck` and `ClusterFormation` also repeat after a success, at rates that depend on the number of nodes.
+A failed heartbeat is repeated after a sixth of the heartbeat interval, which grows with the cluster. A fixed `Backoff` would let 1,000 nodes overload a new controller, so that delay stays.
 
 ## Programs older than 0.4.0
 
@@ -55,5 +56,11 @@ In one run outside CI, the Java client of 0.3.0 synced with a node of 0.4.0. Aft
 ## Modes
 
 `ClusterNode` had three nested checks of whether a service may be used. They are now one ordered `ClusterMode`, and each service names its first mode.
-A declaration on each route was rejected. A route reaches the cluster only through a service, which it fetches for each request and batch item, so a second declaration could only disagree.
+A declaration on each route was rejected at first, because a route reaches the cluster only through a service. But the modes of a route were then known only by reading its handler and its user check, and a route without a service had none.
+`ApiRoutes` is now a table of groups with their first modes, without a default. The services keep their check, through the same function: a queued push fetches its service again after its admission, and the simulation has no routes. If the two disagree, the later mode applies.
 The shards still check for a closed cluster themselves, because it can close during a stream.
+
+## Health
+
+A replica's wait reason and the heartbeat's `NodeFaults` each read the log and the store themselves. Both now come from `DiskHealth`, so readiness, `ok-to-stop` and repairs have one source, and no byte of a heartbeat changed.
+Admission supplies its `hasShortage`, and keeps its own announcements, because refusals must work without the controller. Speed and pressure stay separate: they move leaders, and never make a node unready.

@@ -66,7 +66,29 @@ Rejected: the level in the backup's manifest, so that an old `backup run` exits 
 
 A limit remains. After an undeclared restore that also loses the cursor's key, level 5 takes a longer cursor for an altered one. Level 6 should therefore not lengthen cursors before its commit.
 
-Until a second level rolls, the case uses the checkout for both releases. It then checks everything except the two refusals of the old release.
+## Level 6
+
+Level 6 had to change an entry, a row and a message, in a way that a user gains from.
+
+| Option | Result |
+| --- | --- |
+| The client library's version in the device registry | Level 3 already has it. |
+| The actor and time of a membership's grant | Rejected: the audit trail has both, and a backup would have needed them too. |
+| The address of a tablet's last pull | Rejected: it is personal data, is useless behind a proxy, and would cost an entry whenever a tablet changes its network. |
+| The offset of each store's cursor | Rejected: a row is up to 4 minutes old, so its distance from the present head would make every tablet of a busy team look late. |
+| **The changes that a store lacked at its last pull** | Chosen. `lastSyncAt` is also recent for a tablet that connects and never catches up, which is how a note is missed unnoticed. |
+
+`DeviceSync` is in the command `RecordPulls`, in the registry's rows, and in the requests and responses that carry those. It is an element of lists, so nothing can be appended to it.
+A flag in its kind announces the count, and level 5 refuses that as an unknown kind.
+
+- The sender drops the count below level 6, because its leader can be a node of level 5. The leader drops it too, because the sender can learn of the commit first, and a store's header names the level of its entries.
+- Exports and backups omit it. A restore resyncs every store, so the count would be wrong, and the previous `backup run` keeps working.
+- The first pull that lacks fewer than 1,000 changes is recorded, or the count would stay that of the catch-up's start for 4 minutes. That is at most one more record for each catch-up. Its cost in a storm was not measured separately.
+
+The case now rolls from `c9bbec8d`, and passed at its first run. It then gained a Java and a TypeScript tablet with that commit's libraries, which follow and write throughout. Each is killed with a queued write, and the new library continues on its store.
+Two runs took 80 and 115 s on a busy machine, without the builds. The second had 490 rounds of writes to six patients, 516 reassignments, 430 rounds of pulls and 775 notes on each tablet.
+
+The cache of builds deleted its oldest entries even while another run used them, and two runs could both delete one. A process now holds a shared lock on each entry that it uses.
 
 ## Golden bytes
 
@@ -78,7 +100,7 @@ Until a second level rolls, the case uses the checkout for both releases. It the
 | Values derived from the declarations | Chosen. Reflection finds the formats, and a value is recorded if it has a variant, constant or component that no earlier one has. |
 | The bytes of a whole store after a fixed history | Rejected: they change with each threshold, and with zstd's version. |
 
-Handwritten rows (images, journals, pages, blocks and bundles), attachments, reference data, backup files and the export's checkpoint are pinned for reading by `0.5.0.zip`.
+Handwritten rows (images, journals, pages, blocks and bundles), attachments, reference data, backup files and the export's checkpoint are pinned for reading by `level-5.zip` and `0.5.0.zip`.
 Only the case checks that a later release still writes them for level 5.
 
 ## Failures while applying

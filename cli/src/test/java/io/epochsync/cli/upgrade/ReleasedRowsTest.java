@@ -7,8 +7,9 @@ import io.epochsync.storage.RocksStoreProvider;
 import java.nio.file.Path;
 import java.util.EnumSet;
 import java.util.Set;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Rows with a handwritten format are pinned by the archive that {@link ReleasedDataIT} opens. */
 final class ReleasedRowsTest {
@@ -39,9 +40,11 @@ final class ReleasedRowsTest {
           Table.OLD_DISKS,
           Table.PARTIAL_REVIEW);
 
-  @Test
-  void archiveOfTheLatestReleaseHasARowOfEveryTable(@TempDir Path directory) throws Exception {
-    ReleaseFixture.extractArchive("0.5.0", directory);
+  @ParameterizedTest
+  @ValueSource(strings = {"level-5", "0.5.0"})
+  void archiveOfEachSupportedLevelHasARowOfEveryTable(String release, @TempDir Path directory)
+      throws Exception {
+    ReleaseFixture.extractArchive(release, directory);
     Set<Table> missingTables = EnumSet.allOf(Table.class);
     for (int node = 0; node < ReleaseFixture.NODE_COUNT; node++) {
       try (var stores =
