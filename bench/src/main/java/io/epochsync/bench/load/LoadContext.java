@@ -174,7 +174,7 @@ public final class LoadContext {
             new Backoff(Backoff.Policy.DEFAULT, () -> ThreadLocalRandom.current().nextDouble()));
     long deadlineMicros = clock.getMicros() + RunClock.toMicros(workload.timeoutSeconds());
     while (true) {
-      String baseUrl = route.getBaseUrl();
+      String baseUrl = pool.selectBaseUrl(route);
       long dropStamp = pool.getDropStamp();
       Request request = call.startAttempt();
       Problem problem;

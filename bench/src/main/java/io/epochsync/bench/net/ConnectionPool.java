@@ -1,7 +1,9 @@
 package io.epochsync.bench.net;
 
+import io.epochsync.client.routing.NodeHealth;
 import io.epochsync.client.routing.PeerWatcher;
 import io.epochsync.client.routing.QueueTime;
+import io.epochsync.client.routing.Route;
 import io.epochsync.client.wire.Problem;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -33,6 +35,9 @@ public final class ConnectionPool implements AutoCloseable {
   /** Null if many tablets share the pool. */
   private final @Nullable QueueTime queueTime;
 
+  /** Empty if many tablets share the pool. Guarded by itself. */
+  private final NodeHealth nodeHealth;
+
   private volatile boolean isClosed;
 
   private record Node(
@@ -60,6 +65,7 @@ public final class ConnectionPool implements AutoCloseable {
     this.queueTime = queueTime;
     this.connector = connector;
     this.clock = connector.getClock();
+    nodeHealth = new NodeHealth(() -> clock.getMicros() / 1000);
     this.link = link;
     this.maxConnectionsPerNode = maxConnectionsPerNode;
   }
@@ -94,12 +100,28 @@ public final class ConnectionPool implements AutoCloseable {
     if (queueTime == null) {
       return exchange(baseUrl, request, watch);
     }
+    long dropStamp = getDropStamp();
     Response response =
         exchange(baseUrl, request.withPath(queueTime.addQuery(request.path())), watch);
     if (response.problem() != null) {
       queueTime.recordProblem(response.problem());
     }
+    synchronized (nodeHealth) {
+      if (response.problem() == null || response.problem().status() != Problem.NO_RESPONSE) {
+        nodeHealth.recordResponse(baseUrl);
+      } else if (getDropStamp() == dropStamp) {
+        nodeHealth.recordNoResponse(baseUrl);
+      }
+    }
     return response;
+  }
+
+  /** As in the client libraries, a tablet tries a node last that has not responded to it. */
+  public String selectBaseUrl(Route route) {
+    synchronized (nodeHealth) {
+      route.skipReplicas(nodeHealth::isUnresponsive);
+    }
+    return route.getBaseUrl();
   }
 
   private CompletableFuture<Boolean> watchNode(String baseUrl, List<String> nodes) {

@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.sun.net.httpserver.HttpServer;
 import io.epochsync.bench.load.Tasks;
 import io.epochsync.bench.workload.Workload;
+import io.epochsync.client.routing.Backoff;
+import io.epochsync.client.routing.Route;
 import io.epochsync.client.wire.Problem;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
@@ -83,6 +86,22 @@ class ConnectionPoolTest {
     lostAddresses.addAll(clientAddresses);
     assertThat(downloadBytes(pool, 10).problem().status()).isEqualTo(Problem.NO_RESPONSE);
     assertThat(downloadBytes(pool, 10).body()).isEqualTo(createBody(10));
+  }
+
+  @Test
+  void onlyThePoolOfOneTabletAvoidsANodeThatHasNotResponded() {
+    ConnectionPool tabletPool = new ConnectionPool(connector, Link.createUnconstrained());
+    ConnectionPool sharedPool = new ConnectionPool(connector, Link.createUnconstrained(), 1);
+    List<String> nodes = List.of(getBaseUrl(), "http://other.invalid");
+    for (ConnectionPool pool : List.of(tabletPool, sharedPool)) {
+      pool.openConnections(getBaseUrl(), 1);
+      lostAddresses.addAll(clientAddresses);
+      pool.exchange(getBaseUrl(), Request.createGet("/1", ""), List.of(getBaseUrl()), 60_000);
+    }
+    Backoff backoff = new Backoff(Backoff.Policy.DEFAULT, () -> 0);
+
+    assertThat(tabletPool.selectBaseUrl(new Route(nodes, backoff))).isEqualTo(nodes.get(1));
+    assertThat(sharedPool.selectBaseUrl(new Route(nodes, backoff))).isEqualTo(nodes.get(0));
   }
 
   @Test
