@@ -3,6 +3,7 @@ package io.epochsync.simulation;
 import static io.epochsync.core.testing.MarkerScanner.createMarkedField;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochsync.client.Edit;
 import io.epochsync.cluster.api.SyncService;
 import io.epochsync.cluster.data.replica.PartitionReplica;
 import io.epochsync.consensus.RaftReplica;
@@ -143,6 +144,34 @@ final class BundleSchedulerTest {
   }
 
   @Test
+  void unusableBundlesAreReplacedBeforeTheOutdatedOnesOfATeamWithMoreMembers() {
+    IntStream.range(0, PATIENT_COUNT)
+        .forEach(index -> scenario.importPatient("q" + index, "south"));
+    scenario.overloadNode(scenario.leader, 30_000);
+    scenario.scheduler.runFor(5_000);
+    writeRounds(OUTDATING_ROUND_COUNT);
+    Operations note =
+        Operations.of(
+            Operation.update("chart", Edit.createTextField("note", "n".repeat(64 << 10))));
+    scenario.awaitResult(
+        scenario.cluster.pushMutations(
+            scenario.leader,
+            SimulatedCluster.ADMINISTRATOR,
+            List.of(Mutation.of("long-note", "q0", note))));
+    StoredBundles north = getBundles(scenario.leader, "north");
+    StoredBundles south = getBundles(scenario.leader, "south");
+    assertThat(north.isUsableByAllMembers()).isTrue();
+    assertThat(south.isUsableByAllMembers()).isFalse();
+
+    for (int millis = 0; millis < 60_000 && !south.hasFinishedPass(); millis++) {
+      assertThat(isOutdated(scenario.leader)).isTrue();
+      scenario.scheduler.runFor(1);
+    }
+
+    assertThat(south.hasFinishedPass()).isTrue();
+  }
+
+  @Test
   void waitingResyncsMoveOnlyToTheSuccessor() {
     IntStream.range(PATIENT_COUNT, 500)
         .forEach(index -> scenario.importPatient("p" + index, "north"));
@@ -201,12 +230,11 @@ final class BundleSchedulerTest {
   }
 
   private static boolean isOutdated(SimulatedNode node) {
-    return node.listPartitionReplicas()
-        .getFirst()
-        .getState()
-        .findTeam("north")
-        .getBundles()
-        .isPassDue(StoredBundles.Staleness.SEVERE);
+    return getBundles(node, "north").isPassDue(StoredBundles.Staleness.SEVERE);
+  }
+
+  private static StoredBundles getBundles(SimulatedNode node, String team) {
+    return node.listPartitionReplicas().getFirst().getState().findTeam(team).getBundles();
   }
 
   private void writeRounds(int roundCount) {

@@ -164,6 +164,11 @@ public final class StoredBundles {
                 && team.getAccessEpoch() - summary.accessEpoch > team.getPatientCount() / 8));
   }
 
+  /** Returns whether every member's resync can use the bundles, or the imported images. */
+  public boolean isUsableByAllMembers() {
+    return !isFarAfterPass(lastJoinOffset) && !hasStaleness(Staleness.UNUSABLE);
+  }
+
   /** Deletes the bundles of the last pass. Resyncs can use the new ones before the pass ends. */
   public BundlePass startPass() {
     deleteBundles();

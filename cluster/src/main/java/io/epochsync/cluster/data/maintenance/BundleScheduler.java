@@ -41,9 +41,13 @@ public final class BundleScheduler {
 
   private static final long CHECKPOINT_BYTES = 8 << 20;
 
-  /** Readers go to leaders, and a team's resyncs are as frequent as its members are many. */
+  /**
+   * Readers go to leaders, outdated but usable bundles cost only bytes, and a team's resyncs are as
+   * frequent as its members are many.
+   */
   private static final Comparator<Target> PASS_ORDER =
       Comparator.comparing((Target target) -> !target.replica.isLeader())
+          .thenComparing(target -> target.team.getBundles().isUsableByAllMembers())
           .thenComparingInt(target -> -target.team.getMemberCount());
 
   private final EventLoop loop;
@@ -55,6 +59,7 @@ public final class BundleScheduler {
   private final CacheWarmer cacheWarmer;
   private final DecisionCounter decisions;
   private final Deque<Target> dueTeams = new ArrayDeque<>();
+  private long listEndMillis;
   private long pagesEndMillis = Long.MIN_VALUE;
   private long quietStartMillis = Long.MIN_VALUE;
 
@@ -84,6 +89,8 @@ public final class BundleScheduler {
   }
 
   private void listDueTeams() {
+    listEndMillis = loop.getMonotonicMillis() + INTERVAL_MILLIS;
+    dueTeams.clear();
     if (checkLoad()) {
       replicas.values().stream()
           .flatMap(
@@ -95,6 +102,15 @@ public final class BundleScheduler {
           .forEach(dueTeams::add);
     }
     startNextPass();
+  }
+
+  /** A long list takes minutes, so teams that have become due meanwhile can overtake it. */
+  private void continuePasses() {
+    if (loop.getMonotonicMillis() >= listEndMillis) {
+      listDueTeams();
+    } else {
+      startNextPass();
+    }
   }
 
   private void startNextPass() {
@@ -111,7 +127,6 @@ public final class BundleScheduler {
         return;
       }
     }
-    dueTeams.clear();
     schedule();
   }
 
@@ -148,7 +163,7 @@ public final class BundleScheduler {
   /** A started pass also continues on a follower, because it has deleted the old bundles. */
   private void runStep(Target target, BundlePass pass, long bufferedBytes) {
     if (pass.hasEnded() || !target.replica.isServing(target.state)) {
-      startNextPass();
+      continuePasses();
     } else if (!checkLoad()) {
       loop.schedule(INTERVAL_MILLIS, () -> runStep(target, pass, bufferedBytes));
     } else {
@@ -157,10 +172,7 @@ public final class BundleScheduler {
           buildBundles(target, pass)
               .thenCompose(byteCount -> saveBundles(target, pass, bufferedBytes + byteCount)),
           byteCount -> loop.executeBulk(() -> runStep(target, pass, byteCount)),
-          _ -> {
-            dueTeams.clear();
-            schedule();
-          });
+          _ -> schedule());
     }
   }
 
