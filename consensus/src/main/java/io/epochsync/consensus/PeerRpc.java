@@ -30,6 +30,12 @@ public interface PeerRpc {
    */
   CompletableFuture<byte[]> call(int node, int group, int type, byte[] request, long timeoutMillis);
 
+  /**
+   * Sends the frame for {@code node} at the end of this loop iteration, although a busy node would
+   * let it wait for more messages. Returns false, and has no effect, while such calls are frequent.
+   */
+  boolean expediteFrame(int node);
+
   /** As {@link #call}, with the response of every shard of {@code node}. It fails if any does. */
   CompletableFuture<List<byte[]>> callAllShards(
       int node, int type, byte[] request, long timeoutMillis);

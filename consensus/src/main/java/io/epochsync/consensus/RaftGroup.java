@@ -28,6 +28,12 @@ public interface RaftGroup {
   boolean runBeforeNextFrames(Runnable task);
 
   /**
+   * Makes a leader send what it proposes or confirms in this task as {@link PeerRpc#expediteFrame}
+   * does. Returns whether that applies to any follower.
+   */
+  boolean expediteFrames();
+
+  /**
    * Completes if a majority confirms, after this call, that this replica leads. The state machine
    * has then applied every entry that was committed before the call. Concurrent calls are batched.
    */

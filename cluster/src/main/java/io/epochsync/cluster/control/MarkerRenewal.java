@@ -53,7 +53,11 @@ final class MarkerRenewal {
     this.cloneCheck = cloneCheck;
     localRenewals = new RequestBatcher(loop, MIN_INTERVAL_MILLIS, _ -> renewer.get());
     rpc.registerHandler(
-        RpcTypes.RENEW_CLONE_MARKER, (_, _) -> renewLocalMarker().thenApply(_ -> NO_BYTES));
+        RpcTypes.RENEW_CLONE_MARKER,
+        (sourceNode, _) ->
+            renewLocalMarker()
+                .whenComplete((_, _) -> rpc.expediteFrame(sourceNode))
+                .thenApply(_ -> NO_BYTES));
   }
 
   /** Also completes when every voter has answered or timed out, so it blocks no revoke. */
@@ -99,6 +103,7 @@ final class MarkerRenewal {
   }
 
   private CompletableFuture<Void> callNode(int node) {
+    rpc.expediteFrame(node);
     return rpc.call(
             node,
             RaftHost.CONTROLLER_GROUP,

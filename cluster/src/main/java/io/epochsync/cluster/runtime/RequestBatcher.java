@@ -16,6 +16,9 @@ import java.util.function.Function;
 public final class RequestBatcher {
   private static final int MAX_WAITING_REQUESTS = 50_000;
 
+  /** One removal renews the markers for its directory, for its team and after a heartbeat. */
+  private static final int MAX_BURST_COUNT = 3;
+
   private final EventLoop loop;
   private final long minIntervalMillis;
   private final Function<List<String>, CompletableFuture<Void>> sender;
@@ -28,7 +31,10 @@ public final class RequestBatcher {
     this(loop, 0, sender);
   }
 
-  /** The starts of two batches are at least {@code minIntervalMillis} apart. */
+  /**
+   * Starts at most one batch in each {@code minIntervalMillis} on average, and after an idle period
+   * {@link #MAX_BURST_COUNT} without a delay.
+   */
   public RequestBatcher(
       EventLoop loop,
       long minIntervalMillis,
@@ -62,7 +68,9 @@ public final class RequestBatcher {
     if (isSending && nowMillis < nextBatchMillis) {
       loop.schedule(nextBatchMillis - nowMillis, this::sendBatch);
     } else if (isSending) {
-      nextBatchMillis = nowMillis + minIntervalMillis;
+      nextBatchMillis =
+          Math.max(nextBatchMillis, nowMillis - (MAX_BURST_COUNT - 1) * minIntervalMillis)
+              + minIntervalMillis;
       List<String> teams = waitingTeams;
       CompletableFuture<Void> result = nextResult;
       waitingTeams = new ArrayList<>();

@@ -16,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -38,6 +39,8 @@ public final class Messenger implements PeerRpc {
   private final Map<Long, Call> calls = new LinkedHashMap<>();
   private final Set<Integer> blockedNodes = new HashSet<>();
   private final Runnable flushTask = this::flush;
+  private final ExpediteLimit expediteLimit = new ExpediteLimit();
+  private final Set<Integer> expeditedNodes = new TreeSet<>();
   private List<Envelope> outbox = new ArrayList<>();
 
   /**
@@ -84,6 +87,16 @@ public final class Messenger implements PeerRpc {
     } else if (!isBlocked(node)) {
       addToOutbox(node, message);
     }
+  }
+
+  @Override
+  public boolean expediteFrame(int node) {
+    if (node == localNode || !expediteLimit.tryAcquire(loop.getMonotonicMillis())) {
+      return false;
+    }
+    expeditedNodes.add(node);
+    scheduleFlush();
+    return true;
   }
 
   /** Drops all later messages to and from {@code node}, and fails the calls to it. */
@@ -215,9 +228,21 @@ public final class Messenger implements PeerRpc {
     listener.beforeFlush();
     isFlushScheduled = false;
     inboxes.deliverMessages();
-    if (outbox.isEmpty()) {
-      return;
+    if (!outbox.isEmpty()) {
+      flushOutbox();
     }
+    if (!expeditedNodes.isEmpty()) {
+      List<Integer> nodes = List.copyOf(expeditedNodes);
+      expeditedNodes.clear();
+      if (shard.isMain()) {
+        transport.sendOpenFrames(nodes);
+      } else {
+        shard.sendTask(Shard.MAIN_INDEX, () -> transport.sendOpenFrames(nodes));
+      }
+    }
+  }
+
+  private void flushOutbox() {
     List<Envelope> envelopes = outbox;
     outbox = new ArrayList<>();
     if (shard.isMain()) {

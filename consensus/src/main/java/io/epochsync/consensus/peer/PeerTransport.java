@@ -121,6 +121,16 @@ public final class PeerTransport implements Network.Receiver {
     }
   }
 
+  /** Sends the frames for {@code nodes} now, without a change of the schedule for the others. */
+  void sendOpenFrames(List<Integer> nodes) {
+    for (int node : nodes) {
+      ByteBuf frame = openFrames.remove(node);
+      if (frame != null) {
+        sendFrame(node, frame);
+      }
+    }
+  }
+
   /** Sends {@code message} at once, on a path where it delays no other. */
   void sendBulkMessage(int node, PeerMessage.RpcRequest message) {
     ByteBuf frame = Encoding.allocate(message.payload().length + 32);

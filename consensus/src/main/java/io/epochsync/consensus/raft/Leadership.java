@@ -36,6 +36,7 @@ final class Leadership {
   private long confirmedSequence;
   private boolean isHeartbeatDue;
   private boolean isConfirmationDue;
+  private boolean isReleaseDue;
   private boolean isFlushScheduled;
   private boolean isCommitNoticeScheduled;
   private boolean isElectionRequested;
@@ -104,6 +105,14 @@ final class Leadership {
     isConfirmationDue = true;
     scheduleFlush();
     return pending.addRead(sentSequence + 1, log.getCommitIndex(), context.getActiveMillis());
+  }
+
+  boolean expediteFrames() {
+    for (FollowerLink link : links) {
+      isReleaseDue |= context.messenger().expediteFrame(link.getMember().node());
+    }
+    scheduleFlush();
+    return isReleaseDue;
   }
 
   /** Refuses proposals, and asks {@code link}'s member to campaign once it has all entries. */
@@ -251,6 +260,8 @@ final class Leadership {
     if (isClosed) {
       return;
     }
+    releasedIndex = isReleaseDue ? log.getLastIndex() : releasedIndex;
+    isReleaseDue = false;
     sentSequence += isHeartbeatDue || isConfirmationDue ? 1 : 0;
     for (FollowerLink link : links) {
       // A member that is low on space gets entries only if they cannot commit without it, or

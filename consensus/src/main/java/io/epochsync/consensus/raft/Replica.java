@@ -87,6 +87,12 @@ final class Replica implements RaftReplica, EntryApplier.Listener {
   }
 
   @Override
+  public boolean expediteFrames() {
+    Leadership leadership = getLeadership();
+    return leadership != null && leadership.expediteFrames();
+  }
+
+  @Override
   public CompletableFuture<Void> confirmLeadership() {
     return callAsLeader(Leadership::confirmLeadership);
   }

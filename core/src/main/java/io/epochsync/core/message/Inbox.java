@@ -9,6 +9,7 @@ import io.epochsync.core.store.Table;
 import io.epochsync.protocol.ByteReader;
 import io.epochsync.protocol.ByteWriter;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiPredicate;
 import java.util.function.IntFunction;
@@ -18,6 +19,10 @@ import org.jspecify.annotations.Nullable;
 /** Turns the fragments of one source's {@link Outbox} into messages, each exactly once. */
 public final class Inbox extends Persistent {
   private static final RecordCodec<Row> ROW_CODEC = RecordCodec.of(Row.class);
+  private static final byte[] MIRROR_PREFIX =
+      RecordCodec.writeTag(
+              RecordCodec.getVariantTag(Message.Mirror.class), new ByteWriter().writeBoolean(true))
+          .toByteArray();
 
   private final int source;
   private final CachedStore store;
@@ -50,6 +55,25 @@ public final class Inbox extends Persistent {
           inbox.reportSequence = row.appliedSequence;
           inbox.loadPartialMessage(row);
         });
+  }
+
+  /**
+   * Returns whether each of {@code fragments} looks like a whole {@link Message.Mirror}. It is only
+   * a hint, because the last fragment of a large message can start with any bytes.
+   */
+  public static boolean hasOnlyMirroredWrites(List<byte[]> fragments) {
+    for (byte[] fragment : fragments) {
+      if (!Arrays.equals(
+          fragment,
+          0,
+          Math.min(fragment.length, MIRROR_PREFIX.length),
+          MIRROR_PREFIX,
+          0,
+          MIRROR_PREFIX.length)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   public long getAppliedSequence() {

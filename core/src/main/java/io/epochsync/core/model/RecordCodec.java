@@ -117,7 +117,12 @@ public final class RecordCodec<T> {
     }
   }
 
-  private static int getVariantTag(Class<?> variant) {
+  /** Appends the bytes with which each value of the variant that has {@code tag} starts. */
+  public static ByteWriter writeTag(int tag, ByteWriter writer) {
+    return writer.writeByte(tag >> 8).writeByte(tag);
+  }
+
+  public static int getVariantTag(Class<?> variant) {
     Tag tag = variant.getAnnotation(Tag.class);
     if (tag == null || tag.value() < 0 || tag.value() > MAX_VARIANT_TAG) {
       throw new IllegalArgumentException(variant + " needs a @Tag from 0 to " + MAX_VARIANT_TAG);
@@ -201,7 +206,7 @@ public final class RecordCodec<T> {
             index++;
           }
           Variant variant = variants[index];
-          variant.codec.write(value, writer.writeByte(variant.tag >> 8).writeByte(variant.tag));
+          variant.codec.write(value, writeTag(variant.tag, writer));
         },
         reader -> {
           int tag = reader.readByte() << 8 | reader.readByte();

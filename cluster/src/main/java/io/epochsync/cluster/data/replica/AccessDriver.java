@@ -44,19 +44,21 @@ public final class AccessDriver {
 
   public static final PartitionCall<CallRequest, AccessResult> RUN_CALL =
       PartitionCall.create(
-          RpcTypes.RUN_ADMIN_CALL,
-          CallRequest.class,
-          AccessResult.class,
-          (replica, request) -> {
-            PartitionLeader leader = replica.getLeadership();
-            AccessOperation operation = request.command.submit().request().operation();
-            return leader
-                .access
-                .runCall(request, () -> replica.view.renewCloneMarkers(replica.partition))
-                .thenCompose(
-                    result ->
-                        confirmRemoval(replica, leader, operation, result).thenApply(_ -> result));
-          });
+              RpcTypes.RUN_ADMIN_CALL,
+              CallRequest.class,
+              AccessResult.class,
+              (replica, request) -> {
+                PartitionLeader leader = replica.getLeadership();
+                AccessOperation operation = request.command.submit().request().operation();
+                return leader
+                    .access
+                    .runCall(request, () -> replica.view.renewCloneMarkers(replica.partition))
+                    .thenCompose(
+                        result ->
+                            confirmRemoval(replica, leader, operation, result)
+                                .thenApply(_ -> result));
+              })
+          .expediteIf(request -> CommandQueue.isAccessStep(request.command));
 
   /** A request times out this much before its caller, which then learns what is pending. */
   private static final long ANSWER_MARGIN_MILLIS = LeaderCaller.MIN_RETRY_MILLIS / 2;

@@ -24,6 +24,7 @@ import io.epochsync.core.command.CommandResult;
 import io.epochsync.core.command.LogEntry;
 import io.epochsync.core.command.WriteOutcome;
 import io.epochsync.core.export.RestoreItem;
+import io.epochsync.core.message.Inbox;
 import io.epochsync.core.partition.Reservation;
 import io.epochsync.core.partition.StoredReleases;
 import io.epochsync.core.patient.ContentChunk;
@@ -82,6 +83,7 @@ public final class CommandQueue {
   private int uncommittedCount;
   private long lastProposalMillis;
   private boolean isFlushScheduled;
+  private boolean isExpeditedFlushScheduled;
   private boolean isTimerScheduled;
   private @Nullable UnavailableException closure;
 
@@ -177,6 +179,16 @@ public final class CommandQueue {
         ? bulkWrites.submitCommand(
             replica.partition, bulkWeight, request, () -> enqueue(command, deadline, bulkWeight))
         : enqueue(command, deadline, 0);
+  }
+
+  /** Returns whether an access change other than an import waits for {@code command}. */
+  static boolean isAccessStep(Command command) {
+    return switch (command) {
+      case Command.SubmitCall call -> !addsData(call);
+      case Command.Deliver deliver -> !Inbox.hasOnlyMirroredWrites(deliver.fragments());
+      case Command.DecidedDelivery _, Command.CompleteFence _ -> true;
+      default -> false;
+    };
   }
 
   /** If partitions disagree, such a command could have no effect, or stop the replicas. */
@@ -312,6 +324,10 @@ public final class CommandQueue {
       diskSpace.releaseAfter(awaitFanOut.apply(command, pending.result));
     }
     queue.add(pending);
+    if (!isExpeditedFlushScheduled && isAccessStep(command)) {
+      isExpeditedFlushScheduled = true;
+      loop.executeAfterBatch(this::flushExpedited);
+    }
     scheduleFlush();
     return pending.result;
   }
@@ -351,10 +367,22 @@ public final class CommandQueue {
     }
   }
 
-  private void flushCommands() {
+  /** The cycle's waits would add up over the four commits of a revoke. */
+  private void flushExpedited() {
+    isExpeditedFlushScheduled = false;
+    if (canPropose() && replica.getGroup().expediteFrames()) {
+      proposeEntries();
+    }
+  }
+
+  private void proposeEntries() {
     while (canPropose()) {
       proposeEntry();
     }
+  }
+
+  private void flushCommands() {
+    proposeEntries();
     isFlushScheduled = false;
     scheduleFlush();
   }

@@ -23,10 +23,11 @@ import java.util.concurrent.CompletableFuture;
 public final class FenceTracker {
   public static final PartitionCall<Notice, PartitionCall.Empty> NOTIFY =
       PartitionCall.create(
-          RpcTypes.NOTIFY_FENCE,
-          Notice.class,
-          PartitionCall.Empty.class,
-          (replica, notice) -> replica.getLeadership().fences.receiveNotice(notice));
+              RpcTypes.NOTIFY_FENCE,
+              Notice.class,
+              PartitionCall.Empty.class,
+              (replica, notice) -> replica.getLeadership().fences.receiveNotice(notice))
+          .expedite();
 
   private final EventLoop loop;
   private final LeaderCaller router;

@@ -17,10 +17,11 @@ public record GateRequest(int partition, long index) {
   public static void registerHandler(PeerRpc rpc, PartitionTable<PartitionReplica> replicas) {
     rpc.registerHandler(
         RpcTypes.AWAIT_GATE,
-        (_, bytes) ->
+        (sourceNode, bytes) ->
             CODEC
                 .decode(bytes)
                 .serve(replicas)
+                .whenComplete((_, _) -> rpc.expediteFrame(sourceNode))
                 .thenApply(hasReplica -> new ByteWriter(1).writeBoolean(hasReplica).toByteArray()));
   }
 

@@ -235,6 +235,7 @@ public final class LeaseGrantor {
    * index to the holders.
    */
   public CompletableFuture<PartitionCall.Empty> awaitFence() {
+    group.expediteFrames();
     return CompletableFuture.allOf(
             group.confirmLeadership(),
             completedFuture(PartitionCall.EMPTY)

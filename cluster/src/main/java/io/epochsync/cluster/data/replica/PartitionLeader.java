@@ -30,10 +30,11 @@ public final class PartitionLeader {
   /** Commits a command. The result of a write waits until every mirror has committed it. */
   public static final PartitionCall<Command, CommandResult> EXECUTE =
       PartitionCall.create(
-          RpcTypes.EXECUTE_COMMAND,
-          Command.class,
-          CommandResult.class,
-          (target, command) -> target.getLeadership().execute(command, CommandDeadline.NONE));
+              RpcTypes.EXECUTE_COMMAND,
+              Command.class,
+              CommandResult.class,
+              (target, command) -> target.getLeadership().execute(command, CommandDeadline.NONE))
+          .expediteIf(CommandQueue::isAccessStep);
 
   /** As {@link #EXECUTE}, with a deadline. */
   public static final PartitionCall<ExpiringCommand, CommandResult> EXECUTE_BEFORE =

@@ -27,10 +27,11 @@ public final class AdminRouter {
   /** Returns the leader's current time, as a deadline. */
   public static final PartitionCall<PartitionCall.Empty, CommandDeadline> READ_CLOCK =
       PartitionCall.create(
-          RpcTypes.READ_CLOCK,
-          PartitionCall.Empty.class,
-          CommandDeadline.class,
-          (replica, _) -> completedFuture(replica.getLeadership().commands.readClock()));
+              RpcTypes.READ_CLOCK,
+              PartitionCall.Empty.class,
+              CommandDeadline.class,
+              (replica, _) -> completedFuture(replica.getLeadership().commands.readClock()))
+          .expedite();
 
   private static final long MAX_SAMPLE_AGE_MILLIS = 1_000;
 

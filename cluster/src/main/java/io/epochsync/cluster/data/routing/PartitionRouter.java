@@ -99,7 +99,7 @@ public final class PartitionRouter implements LeaderCaller {
   public <Q, R> void register(PartitionCall<Q, R> call) {
     rpc.registerHandler(
         call.type(),
-        (_, bytes) -> {
+        (sourceNode, bytes) -> {
           ByteReader reader = new ByteReader(bytes);
           int partition = reader.readVarintAsInt();
           List<Integer> failedNodes = reader.readList(ByteReader::readVarintAsInt);
@@ -117,10 +117,15 @@ public final class PartitionRouter implements LeaderCaller {
                     .writeSignedVarint(leader)
                     .toByteArray());
           }
+          Q request = call.requestCodec().read(reader);
+          boolean isExpedited = call.isExpedited().test(request);
           return call.handler()
-              .apply(replica, call.requestCodec().read(reader))
+              .apply(replica, request)
               .handle(
                   (response, failure) -> {
+                    if (isExpedited) {
+                      rpc.expediteFrame(sourceNode);
+                    }
                     if (failure != null) {
                       return encodeRefusal(ApiCalls.toApiException(failure));
                     }
@@ -396,6 +401,9 @@ public final class PartitionRouter implements LeaderCaller {
           new Attempt(node, getKnownLeader(), nowMillis, nowMillis + timeoutMillis, attemptCount);
       awaitedAttempt = attempt;
       scheduleCheck();
+      if (call.isExpedited().test(request)) {
+        rpc.expediteFrame(node);
+      }
       Futures.onComplete(
           loop,
           rpc.call(
