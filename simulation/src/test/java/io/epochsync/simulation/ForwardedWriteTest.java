@@ -10,11 +10,14 @@ import io.epochsync.protocol.Operation;
 import io.epochsync.protocol.Operations;
 import io.epochsync.simulation.cluster.SimulatedNode;
 import io.epochsync.simulation.workload.DirectReader;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A tablet of north writes to a patient whose home is south, which another node leads. */
 final class ForwardedWriteTest {
@@ -55,20 +58,24 @@ final class ForwardedWriteTest {
   }
 
   /**
-   * The second write's message is queued while the first one's delivery is in flight. Waiting for
-   * that would make it 1.6 times as long.
+   * The last write's message is queued while the deliveries of the others are in flight. Waiting
+   * for one would make it at least 1.4 times as long.
    */
-  @Test
-  void deliveryDoesNotWaitForAnEarlierOne() {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void deliveryDoesNotWaitForEarlierOnes(int earlierCount) {
     SimulatedNode home = scenario.findLeader("south");
     long totalMicros = 0;
     for (int index = 0; index < WRITE_COUNT; index++) {
-      CompletableFuture<?> first = pushRecord(home, "south");
-      scenario.scheduler.runFor(25);
+      List<CompletableFuture<?>> earlierWrites = new ArrayList<>();
+      while (earlierWrites.size() < earlierCount) {
+        earlierWrites.add(pushRecord(home, "south"));
+        scenario.scheduler.runFor(25);
+      }
       long startMicros = scenario.scheduler.getTimeMicros();
       scenario.awaitResult(pushRecord(home, "south"));
       totalMicros += scenario.scheduler.getTimeMicros() - startMicros;
-      scenario.awaitResult(first);
+      earlierWrites.forEach(scenario::awaitResult);
     }
 
     assertThat(totalMicros / measureWrites("south")).isLessThan(1.2);

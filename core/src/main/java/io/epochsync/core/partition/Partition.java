@@ -546,7 +546,7 @@ public final class Partition {
   void sendMessage(int destination, Message message) {
     Outbox outbox = getOutbox(destination);
     outbox.append(messageEncoder.encodeMessage(message));
-    listener.onMessageQueued(outbox);
+    listener.onMessageQueued(outbox, message);
   }
 
   Inbox getInbox(int source) {

@@ -1,6 +1,7 @@
 package io.epochsync.core.partition;
 
 import io.epochsync.core.directory.Directory;
+import io.epochsync.core.message.Message;
 import io.epochsync.core.message.Outbox;
 import io.epochsync.core.patient.Handoff;
 import io.epochsync.core.team.Removal;
@@ -24,7 +25,7 @@ public interface PartitionListener extends Directory.Listener {
    */
   void onUserSuspended(String user);
 
-  void onMessageQueued(Outbox outbox);
+  void onMessageQueued(Outbox outbox, Message message);
 
   /** The last message of {@code outbox} reports a removal, whose fence the directory will await. */
   void onRemovalReported(Outbox outbox);

@@ -10,6 +10,7 @@ import io.epochsync.core.cursor.Cursor;
 import io.epochsync.core.directory.Directory;
 import io.epochsync.core.memory.NativeMemory;
 import io.epochsync.core.memory.Payload;
+import io.epochsync.core.message.Message;
 import io.epochsync.core.message.Outbox;
 import io.epochsync.core.model.Author;
 import io.epochsync.core.model.FeatureLevel;
@@ -242,7 +243,7 @@ public final class TestReplica implements BuildCache, PartitionListener {
   public void onUserSuspended(String user) {}
 
   @Override
-  public void onMessageQueued(Outbox outbox) {}
+  public void onMessageQueued(Outbox outbox, Message message) {}
 
   @Override
   public void onRemovalReported(Outbox outbox) {}

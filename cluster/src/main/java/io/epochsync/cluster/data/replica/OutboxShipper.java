@@ -35,11 +35,14 @@ public final class OutboxShipper {
   /** A larger batch waits for the shard's memory for batches. */
   private static final int MAX_UNQUEUED_BYTES = 16 << 10;
 
-  /** With only one, a message would wait for the round trip and the commit of an earlier one. */
-  private static final int MAX_BATCHES_IN_FLIGHT = 2;
+  /**
+   * A live write or an access change would otherwise wait for the round trip and the commit of an
+   * earlier batch. Other messages do, and so share the next one.
+   */
+  private static final int MAX_BATCHES_IN_FLIGHT = 5;
 
-  /** A second batch repeats the messages of the first, so it is sent only if it is this small. */
-  private static final int MAX_OVERLAPPING_BYTES = 2 << 10;
+  /** A further batch repeats the messages of the others, so it is sent only if it is this small. */
+  private static final int MAX_OVERLAPPING_BYTES = MAX_UNQUEUED_BYTES;
 
   /** The time for which a large batch to a stalled destination can delay one to another. */
   private static final long MAX_HOLD_MILLIS = 200;
@@ -83,6 +86,9 @@ public final class OutboxShipper {
     /** The end of the batches in flight. */
     long sentSequence;
 
+    /** The last message that a live write or an access change waits for. */
+    long urgentSequence;
+
     int batchCount;
     int failureCount;
     boolean isScheduled;
@@ -96,7 +102,7 @@ public final class OutboxShipper {
       return batchCount == 0
           ? deliveredSequence < outbox.getLastSequence()
           : batchCount < MAX_BATCHES_IN_FLIGHT
-              && Math.max(sentSequence, deliveredSequence) < outbox.getLastSequence()
+              && Math.max(sentSequence, deliveredSequence) < urgentSequence
               && outbox.fitsAfter(deliveredSequence, MAX_OVERLAPPING_BYTES);
     }
   }
@@ -131,6 +137,15 @@ public final class OutboxShipper {
         && link.maySend()) {
       link.isScheduled = true;
       loop.executeAfterBatch(() -> deliverBatch(link));
+    }
+  }
+
+  /** Sends the messages up to {@code position} without waiting for earlier batches. */
+  void expediteDelivery(OutboxPosition position) {
+    Link link = links.get(position.destination());
+    if (link != null) {
+      link.urgentSequence = Math.max(link.urgentSequence, position.sequence());
+      scheduleDelivery(link.outbox);
     }
   }
 

@@ -51,6 +51,9 @@ public final class PartitionLeader {
   public record ExpiringCommand(
       Command command, CommandDeadline deadline, AdminCall.KeyShare keyShare) {}
 
+  /** A small command of an older request is a part of a bulk push that has waited for admission. */
+  private static final long MAX_LIVE_AGE_MILLIS = 1_000;
+
   public final CommandQueue commands;
   public final RunningPushes pushes;
   public final OutboxShipper shipper;
@@ -160,7 +163,7 @@ public final class PartitionLeader {
       @Nullable Integer senderPartition) {
     CommandResult forwards = replica.getState().previewForwards(push);
     if (forwards == null) {
-      return awaitMirrors(commands.commitPush(push, bulkWeight, deadline), senderPartition);
+      return commitPush(push, bulkWeight, deadline, senderPartition);
     }
     // A later leader's fence can end before this lease does, and then closes only the gate.
     if (replica.leases.checkAndRenew() && replica.gate.isOpen()) {
@@ -173,9 +176,20 @@ public final class PartitionLeader {
             _ -> {
               CommandResult result = replica.getState().previewForwards(push);
               return result == null
-                  ? awaitMirrors(commands.commitPush(push, bulkWeight, deadline), senderPartition)
+                  ? commitPush(push, bulkWeight, deadline, senderPartition)
                   : completedFuture(result);
             });
+  }
+
+  private CompletableFuture<CommandResult> commitPush(
+      Command.Push push,
+      long bulkWeight,
+      RequestDeadline deadline,
+      @Nullable Integer senderPartition) {
+    boolean isLive =
+        bulkWeight == 0
+            && replica.loop.getMonotonicMillis() - deadline.arrivalMillis() < MAX_LIVE_AGE_MILLIS;
+    return awaitMirrors(commands.commitPush(push, bulkWeight, deadline), senderPartition, isLive);
   }
 
   private void commitCommand(Command command) {
@@ -193,7 +207,7 @@ public final class PartitionLeader {
     if (command instanceof Command.Deliver deliver && !sequences.isChecked(deliver.source())) {
       return sequences.awaitCheck(deliver.source()).thenCompose(_ -> execute(command, deadline));
     }
-    return awaitMirrors(commands.commit(command, deadline), null);
+    return awaitMirrors(commands.commit(command, deadline), null, /* isLive= */ false);
   }
 
   /** Completes when every team has the data that {@code command} adds. */
@@ -201,20 +215,25 @@ public final class PartitionLeader {
       Command command, CompletableFuture<CommandResult> commit) {
     return command instanceof Command.SubmitCall call
         ? access.awaitRequest(call.submit().request().id(), commit)
-        : awaitMirrors(commit, null);
+        : awaitMirrors(commit, null, /* isLive= */ false);
   }
 
   private CompletableFuture<CommandResult> awaitMirrors(
-      CompletableFuture<CommandResult> commit, @Nullable Integer senderPartition) {
+      CompletableFuture<CommandResult> commit, @Nullable Integer senderPartition, boolean isLive) {
     return commit.thenCompose(
         result ->
             result instanceof CommandResult.Written written && !written.dependencies().isEmpty()
                 ? Futures.callAll(
                         written.dependencies(),
-                        position ->
-                            senderPartition != null && senderPartition == position.destination()
-                                ? completedFuture(position.sequence())
-                                : shipper.awaitDelivery(position))
+                        position -> {
+                          if (isLive) {
+                            shipper.expediteDelivery(position);
+                          }
+                          return senderPartition != null
+                                  && senderPartition == position.destination()
+                              ? completedFuture(position.sequence())
+                              : shipper.awaitDelivery(position);
+                        })
                     .thenApply(_ -> result)
                 : completedFuture(result));
   }

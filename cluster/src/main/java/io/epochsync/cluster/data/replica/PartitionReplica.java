@@ -17,7 +17,9 @@ import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.core.access.AccessOutcome;
 import io.epochsync.core.command.Command;
 import io.epochsync.core.directory.Directory;
+import io.epochsync.core.message.Message;
 import io.epochsync.core.message.Outbox;
+import io.epochsync.core.message.OutboxPosition;
 import io.epochsync.core.model.Hashes;
 import io.epochsync.core.model.PartitionTable;
 import io.epochsync.core.page.PageScope;
@@ -180,9 +182,13 @@ public final class PartitionReplica implements DataPlane.Replica, PartitionListe
   }
 
   @Override
-  public void onMessageQueued(Outbox outbox) {
+  public void onMessageQueued(Outbox outbox, Message message) {
     if (leadership != null) {
       leadership.shipper.scheduleDelivery(outbox);
+      if (!(message instanceof Message.Mirror || message instanceof Message.Admit)) {
+        leadership.shipper.expediteDelivery(
+            new OutboxPosition(outbox.getDestination(), outbox.getLastSequence()));
+      }
       leadership.sequences.prioritizePeer(outbox.getDestination());
     }
   }
