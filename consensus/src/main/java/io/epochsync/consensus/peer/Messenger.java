@@ -66,7 +66,7 @@ public final class Messenger implements PeerRpc {
     void beforeFlush();
   }
 
-  private record Call(int node, CompletableFuture<byte[]> future, EventLoop.Timer timer) {}
+  private record Call(long id, int node, CompletableFuture<byte[]> future, EventLoop.Timer timer) {}
 
   public Messenger(Shard shard, PeerTransport transport, int localNode, Listener listener) {
     this.shard = shard;
@@ -119,6 +119,11 @@ public final class Messenger implements PeerRpc {
   private long takeCallId() {
     nextCallId += Shard.MAX_COUNT;
     return nextCallId;
+  }
+
+  /** The IDs of a shard have equal low bits, so a hash table would use few of its buckets. */
+  private static long toKey(long callId) {
+    return Long.rotateRight(callId, Integer.numberOfTrailingZeros(Shard.MAX_COUNT));
   }
 
   private void sendLocally(PeerMessage message) {
@@ -198,7 +203,7 @@ public final class Messenger implements PeerRpc {
             () ->
                 failCall(
                     callId, "node " + node + " did not respond within " + timeoutMillis + " ms"));
-    calls.put(callId, new Call(node, future, timer));
+    calls.put(toKey(callId), new Call(callId, node, future, timer));
     sender.accept(new PeerMessage.RpcRequest(callId, group, type, request));
     return future;
   }
@@ -214,10 +219,7 @@ public final class Messenger implements PeerRpc {
 
   void onConnectionFailure(int node, boolean isRefused) {
     List<Long> callIds =
-        calls.entrySet().stream()
-            .filter(entry -> entry.getValue().node() == node)
-            .map(Map.Entry::getKey)
-            .toList();
+        calls.values().stream().filter(call -> call.node() == node).map(Call::id).toList();
     callIds.forEach(callId -> failCall(callId, "the connection to node " + node + " failed"));
     if (isRefused) {
       listener.onNodeDown(node);
@@ -343,7 +345,7 @@ public final class Messenger implements PeerRpc {
   }
 
   private void finishCall(long callId, Consumer<CompletableFuture<byte[]>> completion) {
-    Call call = calls.remove(callId);
+    Call call = calls.remove(toKey(callId));
     if (call != null) {
       call.timer().cancel();
       completion.accept(call.future());
