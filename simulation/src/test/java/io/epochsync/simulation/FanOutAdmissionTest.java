@@ -14,6 +14,7 @@ import io.epochsync.protocol.Mutation;
 import io.epochsync.protocol.MutationResult;
 import io.epochsync.protocol.Operation;
 import io.epochsync.protocol.Operations;
+import io.epochsync.simulation.cluster.ClusterShape;
 import io.epochsync.simulation.cluster.SimulatedCluster;
 import io.epochsync.simulation.cluster.SimulatedNode;
 import java.util.Base64;
@@ -38,7 +39,9 @@ final class FanOutAdmissionTest {
   private static final long SPACE_FOR_NO_WRITE = 3_000_000;
   private static final String REFUSAL = "lacks disk: the copies for the patient's teams need";
 
-  private final Scenario scenario = new Scenario(1);
+  private long peerByteCount;
+  private final Scenario scenario =
+      new Scenario(ClusterShape.createDefault(1), (_, _, byteCount) -> peerByteCount += byteCount);
 
   @BeforeEach
   void createPatients() {
@@ -181,8 +184,9 @@ final class FanOutAdmissionTest {
         .setConditions(new SimulatedNetwork.Conditions(200_000, 0, 0, 0, 0));
     CompletableFuture<?> assignment =
         scenario.administrator.assignPatient("single", List.of("south"));
-    long appliedIndex = getAppliedIndex();
-    for (int count = 0; getAppliedIndex() < appliedIndex + 8; count++) {
+    // A call of the status would take as long as several batches on this network.
+    long startByteCount = peerByteCount;
+    for (int count = 0; peerByteCount < startByteCount + (1 << 20); count++) {
       assertThat(count).as("polls before the first chunks").isLessThan(200);
       scenario.scheduler.runFor(100);
     }
