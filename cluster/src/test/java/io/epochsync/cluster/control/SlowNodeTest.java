@@ -281,6 +281,26 @@ final class SlowNodeTest {
     assertThat(countLeaders(restartedNode)).isBetween(6, 7);
   }
 
+  @ParameterizedTest
+  @CsvSource({"true, 20000", "false, 60000"})
+  void restartedNodeGetsNoLeaderUntilAllItsReplicasServeOrAMinuteHasPassed(
+      boolean endsLoad, long intakeMillis) {
+    cluster.getNodes().forEach(node -> setSlowdown(node, 1));
+    cluster.runFor(10_000);
+    TestNode restartedNode = cluster.getNode(2);
+    Runnable loadEnd = restartedNode.delayLoad(listLeaders().indexOf(restartedNode.getId()));
+    cluster.stopNode(restartedNode);
+    restartedNode.startProcess(false);
+    cluster.runFor(20_000);
+    assertThat(countLeaders(restartedNode)).isZero();
+
+    if (endsLoad) {
+      loadEnd.run();
+    }
+    cluster.runFor(intakeMillis);
+    assertThat(countLeaders(restartedNode)).isBetween(4, 6);
+  }
+
   @Test
   void restartedNodeGetsLeadersUnderBulkLoad() {
     cluster.runFor(10_000);

@@ -50,6 +50,7 @@ final class TestNode implements DataPlane {
   private final SimulatedMachine machine;
   private final Map<Integer, CounterReplica> replicas = new TreeMap<>();
   private final Map<Integer, PartitionReplica> partitions = new TreeMap<>();
+  private final Map<Integer, CompletableFuture<Void>> loadCompletions = new TreeMap<>();
   private InMemoryStoreProvider stores = new InMemoryStoreProvider();
   private @Nullable ClusterNode node;
   private @Nullable ClusterView view;
@@ -248,7 +249,14 @@ final class TestNode implements DataPlane {
     }
     CounterReplica replica = new CounterReplica(store, corruptionHandler);
     replicas.put(partition, replica);
-    return completedFuture(replica);
+    return loadCompletions.getOrDefault(partition, completedFuture(null)).thenApply(_ -> replica);
+  }
+
+  /** Keeps the next replica of {@code partition} loading until the result is run. */
+  Runnable delayLoad(int partition) {
+    CompletableFuture<Void> completion = new CompletableFuture<>();
+    loadCompletions.put(partition, completion);
+    return () -> getLoop(partition).execute(() -> completion.complete(null));
   }
 
   @Override

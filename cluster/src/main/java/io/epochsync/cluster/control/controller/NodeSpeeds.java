@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>One speed falls in each round, because the node's leaders change the load of the others, and
  * at most a third of the nodes are slow. Under load, a node that lacks leaders gets them gradually,
- * and none while its pressure is high, because a restarted one has yet to compile its code. See
+ * and none while it starts or its pressure is high, because it has yet to compile its code. See
  * journal/slow-nodes.md. Runs on the event loop.
  */
 final class NodeSpeeds implements LeaderCapacity {
@@ -39,6 +39,9 @@ final class NodeSpeeds implements LeaderCapacity {
 
   /** That pressure rises at once, and falls over about this many reports. */
   private static final int DECAY_REPORTS = 3;
+
+  /** A replica that never serves must not keep its node from leading the other partitions. */
+  private static final int MAX_STARTUP_REPORTS = 120;
 
   private record Fall(TrackedNode node, SpeedEstimate estimate, Sample sample) {}
 
@@ -73,6 +76,7 @@ final class NodeSpeeds implements LeaderCapacity {
     TrackedNode node = nodes.get(nodeId);
     if (node == null
         || node.getSpeed().isSlow()
+        || isStartingUnderLoad(node)
         || node.pressurePermille
             >= Math.max(
                 MIN_BUSY_PRESSURE_PERMILLE, MAX_INTAKE_PRESSURE_RATIO * medianPressurePermille)) {
@@ -86,7 +90,14 @@ final class NodeSpeeds implements LeaderCapacity {
   @Override
   public boolean isBehind(int nodeId) {
     TrackedNode node = nodes.get(nodeId);
-    return node != null && node.isBehind;
+    return node != null && (node.isBehind || isStartingUnderLoad(node));
+  }
+
+  /** The loads and replays of its other replicas would stall the writes of a new leader. */
+  private boolean isStartingUnderLoad(TrackedNode node) {
+    return node.startupReportCount > 0
+        && node.startupReportCount <= MAX_STARTUP_REPORTS
+        && !isClusterIdle();
   }
 
   boolean isClusterIdle() {
@@ -145,13 +156,25 @@ final class NodeSpeeds implements LeaderCapacity {
     double pressurePermille;
     boolean hasReportedReduction;
     boolean isBehind;
+
+    /** The consecutive reports with a waiting replica, from the first one without a leader. */
+    long startupReportCount;
+
     private NodeSpeed loggedSpeed;
 
     TrackedNode(NodeReport report) {
       this.report = report;
       pressurePermille = report.pressure().cpu().pressurePermille();
       loggedSpeed = report.speed();
+      updateStartup();
       resetEstimates(report.speed());
+    }
+
+    private void updateStartup() {
+      boolean isStarting =
+          (startupReportCount > 0 || report.countPartitionLeaders() == 0)
+              && report.replicas().stream().anyMatch(replica -> replica.waitingFor() != null);
+      startupReportCount = isStarting ? startupReportCount + 1 : 0;
     }
 
     void resetEstimates(NodeSpeed speed) {
@@ -172,6 +195,7 @@ final class NodeSpeeds implements LeaderCapacity {
         NodeReport latest, NodeComparison comparison, boolean hasClusterBacklog) {
       if (latest != report) {
         report = latest;
+        updateStartup();
         isBehind = comparison.isBehind(latest);
         int permille = latest.pressure().cpu().pressurePermille();
         pressurePermille =
