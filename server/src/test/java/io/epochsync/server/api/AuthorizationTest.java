@@ -289,6 +289,7 @@ class AuthorizationTest {
         .replace("{key}", heldKey)
         .replace("{purge}", purge)
         .replace("{name}", "drugs")
+        .replace("{nodes}", "0")
         .replace("{node}", "0")
         .replace(
             "/admin/held",

@@ -133,6 +133,7 @@ class RepeatedCallTest {
             .replace("{patient}", "p1")
             .replace("{key}", key)
             .replace("{name}", "drugs")
+            .replace("{nodes}", "0")
             .replace("{node}", "0"),
         body);
   }
