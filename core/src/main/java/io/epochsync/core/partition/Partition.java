@@ -473,6 +473,11 @@ public final class Partition {
     return store.findLoaded(() -> mutationApplier.previewForwards(push));
   }
 
+  /** See {@link Checkpoint#postponeRewrites}. It applies to the next checkpoint. */
+  public void postponeRewrites() {
+    changes.getNextCheckpoint().postponeRewrites();
+  }
+
   /** Returns the changes since the previous checkpoint, which must have finished. */
   public Checkpoint captureCheckpoint() {
     Checkpoint checkpoint = storage.segments.captureCheckpoint(changes);

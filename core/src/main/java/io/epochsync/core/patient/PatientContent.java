@@ -19,6 +19,9 @@ public final class PatientContent {
   /** Merging rows of this size saves little disk space and load time, and must read them all. */
   private static final int EFFICIENT_ROW_BYTES = 1024;
 
+  /** Multiplies the smallest journal that is folded or merged while rewrites are postponed. */
+  private static final int POSTPONEMENT_FACTOR = 4;
+
   private static final int MAX_JOURNAL_BYTES = 1 << 20;
   private static final int MAX_ENTRIES_TO_SEARCH = 512;
 
@@ -120,9 +123,9 @@ public final class PatientContent {
   }
 
   /** Returns whether the journal is long in relation to the records. */
-  private boolean hasLongJournal(ContentSizes sizes) {
+  private boolean hasLongJournal(ContentSizes sizes, int factor) {
     return storedJournalBytes + bufferedBytes
-        > Math.clamp(recordBytesBound / 2, sizes.getMinFoldBytes(), MAX_JOURNAL_BYTES);
+        > Math.clamp(recordBytesBound / 2, factor * sizes.getMinFoldBytes(), MAX_JOURNAL_BYTES);
   }
 
   boolean hasJournalRows() {
@@ -279,18 +282,19 @@ public final class PatientContent {
       storedRowCount++;
       storedJournalBytes += flushingChain.byteCount();
     }
+    int factor = checkpoint.isPostponingRewrites() ? POSTPONEMENT_FACTOR : 1;
     // The threshold depends on the ID so that patients with equal histories do not merge together.
     boolean hasManyRows =
-        storedRowCount
+        storedRowCount / factor
             > MIN_ROWS_TO_MERGE + id % MIN_ROWS_TO_MERGE + storedJournalBytes / EFFICIENT_ROW_BYTES;
     // A fold copies the ledger's part of every held write, so the journal must outweigh those.
     long heldBytes = Math.min(copy.getHeldBytes(), HELD_WRITE_BYTES * copy.getHeldTotals().count());
     if (hasPurgedData
-        || (hasLongJournal(snapshot.sizes()) && storedJournalBytes > heldBytes * 2)
+        || (hasLongJournal(snapshot.sizes(), factor) && storedJournalBytes > heldBytes * 2)
         || (unstoredImage != null && LegacyImage.isUncompressed(unstoredImage))) {
       captureFold(checkpoint, snapshot, copy);
     } else if (hasManyRows
-        && !hasLongJournal(snapshot.sizes())
+        && !hasLongJournal(snapshot.sizes(), 1)
         && checkpoint.tryReserveRewrite(storedJournalBytes)) {
       storedRowCount = 1;
       checkpoint.addStep(snapshot::mergeJournal);

@@ -25,6 +25,7 @@ public final class Checkpoint {
   private final List<Runnable> completions = new ArrayList<>();
   private final Queue<Runnable> stateSteps = new ArrayDeque<>();
   private long rewrittenBytes;
+  private boolean isPostponingRewrites;
 
   /** A step that needs about {@code byteCount} of memory to create its own batch. */
   public record LateStep(long byteCount, Function<Store, RowBatch> work) {}
@@ -55,6 +56,15 @@ public final class Checkpoint {
     List<LateStep> large = lateSteps.stream().filter(step -> step.byteCount > maxBytes).toList();
     lateSteps.removeIf(step -> step.byteCount > maxBytes);
     return large;
+  }
+
+  /** Asks for fewer rewrites that only make later reads cheaper. Call it before the capture. */
+  public void postponeRewrites() {
+    isPostponingRewrites = true;
+  }
+
+  public boolean isPostponingRewrites() {
+    return isPostponingRewrites;
   }
 
   /** Returns whether the atomic batch can take a step that rewrites {@code byteCount} bytes. */

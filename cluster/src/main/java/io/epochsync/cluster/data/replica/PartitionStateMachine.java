@@ -432,6 +432,9 @@ public final class PartitionStateMachine implements ReplicatedStateMachine {
     long cost = appliedCost;
     long releasableBytes = getReleasableBytes();
     long pageBytes = getState().store.getChangedPageBytes();
+    if (bulkLoad.hasWaitingPages()) {
+      getState().postponeRewrites();
+    }
     Checkpoint checkpoint = getState().captureCheckpoint();
     checkpointingPageBytes = Math.max(0, pageBytes - getState().store.getChangedPageBytes());
     checkpointingBytes = Math.max(0, releasableBytes - getReleasableBytes());
