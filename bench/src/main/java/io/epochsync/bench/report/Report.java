@@ -105,7 +105,8 @@ public final class Report {
                         + (root.has("erasure") ? ERASURE_SUMMARY : ""))
                 .replaceAll(
                     match -> Matcher.quoteReplacement(formatValue(root.at("/" + match.group(1))))));
-    text.append(profileTables);
+    text.append(profileTables)
+        .append(GeneratorFigures.formatTable(GeneratorFigures.listFigures(tally)));
     root.path("warnings")
         .forEach(warning -> text.append("warning: ").append(warning.asText()).append('\n'));
     tally
@@ -289,6 +290,7 @@ public final class Report {
     addDistribution(generator, "schedulerLagMillis", Metrics.SCHEDULER_LAG, MILLISECOND);
     addDistribution(generator, "bulkLoopLagMillis", Metrics.BULK_LOOP_LAG, MILLISECOND);
     addDistribution(generator, "liveLoopLagMillis", Metrics.LIVE_LOOP_LAG, MILLISECOND);
+    generator.set("processes", mapper.valueToTree(GeneratorFigures.listFigures(tally)));
   }
 
   /** Returns the profile's tables. Without storm tablets, the whole storm stands for the p99. */

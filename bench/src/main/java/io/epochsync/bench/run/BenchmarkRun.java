@@ -21,6 +21,8 @@ import io.epochsync.bench.net.RunClock;
 import io.epochsync.bench.plan.Fleet;
 import io.epochsync.bench.plan.Plan;
 import io.epochsync.bench.plan.Shard;
+import io.epochsync.bench.report.CoreTimes;
+import io.epochsync.bench.report.GeneratorFigures;
 import io.epochsync.bench.report.Metrics;
 import io.epochsync.bench.report.Report;
 import io.epochsync.bench.report.Tally;
@@ -195,6 +197,7 @@ public final class BenchmarkRun {
     return new UsageSample(
         progress.getElapsedSeconds(),
         ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toMillis() / 1e3,
+        CoreTimes.readCurrent(),
         mesh.getShard().index() == 0 ? usage.readTotals() : List.of());
   }
 
@@ -279,6 +282,7 @@ public final class BenchmarkRun {
                 Math.max(
                     initialOffset.errorMicros(),
                     Math.abs(drift.offsetMicros()) + drift.errorMicros()));
+    GeneratorFigures.recordFigures(tally, mesh.getShard().index(), measuredUsage.storm());
     load.synchronizeTablets();
     checkEvidence(new CheckContext(plan, tally, toleranceMicros, stormStartMicros, loadEndMicros));
     return new Report(
