@@ -91,8 +91,10 @@ public final class LeaderPlanner {
                             observation.getLoad(option.group(), option.sourceNode()).recent())));
     followerWork =
         FOLLOWER_WORK_RATIO * state.getSettings().partitionCount() / Math.max(1, speeds.size());
-    // While a node is missing, exact counts would not last.
-    minGain = hasBulkLoad || speeds.size() < activeNodes.size() ? MIN_COSTLY_GAIN : MIN_GAIN;
+    // While a node is missing or has a reduced speed, exact counts would not last.
+    boolean hasImpairedNode =
+        activeNodes.stream().anyMatch(node -> speeds.getOrDefault(node, 0.0) < 1);
+    minGain = hasBulkLoad || hasImpairedNode ? MIN_COSTLY_GAIN : MIN_GAIN;
   }
 
   /** With {@code hasBulkLoad}, a new leader must build its blocks again when that costs most. */
