@@ -43,6 +43,9 @@ import org.jspecify.annotations.Nullable;
 public final class ReaderBalancer {
   private static final long INTERVAL_MILLIS = 100;
 
+  /** Each offer scans the readers. A follower that has declined has work for longer than this. */
+  private static final long DECLINE_MILLIS = 250;
+
   /** Building a team's blocks costs as much as sending them to about ten readers. */
   private static final int MIN_READERS_TO_SPLIT_TEAM = 32;
 
@@ -250,8 +253,10 @@ public final class ReaderBalancer {
         loop,
         offers.sendOffer(backlog, follower, partition, workMicros),
         grantedMicros -> {
-          decidingFollowers.remove(follower);
-          if (grantedMicros > 0) {
+          if (grantedMicros == 0) {
+            loop.schedule(DECLINE_MILLIS, () -> decidingFollowers.remove(follower));
+          } else {
+            decidingFollowers.remove(follower);
             partitionsByFollower.put(follower, partition);
             moveReaders(backlog, partition, follower, grantedMicros);
           }
