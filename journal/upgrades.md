@@ -88,7 +88,7 @@ A flag in its kind announces the count, and level 5 refuses that as an unknown k
 The case now rolls from `c9bbec8d`, and passed at its first run. It then gained a Java and a TypeScript tablet with that commit's libraries, which follow and write throughout. Each is killed with a queued write, and the new library continues on its store.
 Two runs took 80 and 115 s on a busy machine, without the builds. The second had 490 rounds of writes to six patients, 516 reassignments, 430 rounds of pulls and 775 notes on each tablet.
 
-The cache of builds deleted its oldest entries even while another run used them, and two runs could both delete one. A process now holds a shared lock on each entry that it uses.
+The cache of builds deleted its oldest entries even while another run used them, and two runs could both delete one. A process now holds a shared lock on each entry that it uses. The entries have a new directory, because the harness of an earlier checkout ignores those locks.
 
 ## Golden bytes
 

@@ -55,7 +55,7 @@ def evict_entries(kind_directory):
 
 def get_cache_entry(kind, key, build_entry):
     """Returns the directory for key, which build_entry(directory) fills on first use."""
-    directory = CACHE_DIRECTORY / kind / hashlib.sha256(key.encode()).hexdigest()[:16]
+    directory = CACHE_DIRECTORY / "builds" / kind / hashlib.sha256(key.encode()).hexdigest()[:16]
     directory.parent.mkdir(parents=True, exist_ok=True)
     usage_locks.enter_context(lock_path(directory.with_suffix(".usage"), fcntl.LOCK_SH))
     with lock_path(directory.with_suffix(".lock"), fcntl.LOCK_EX):
