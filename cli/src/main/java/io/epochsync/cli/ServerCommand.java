@@ -48,6 +48,7 @@ final class ServerCommand implements Callable<Integer> {
       selectJsonLogs();
     }
     NodeConfig config = ConfigLoader.load(configFile, System.getenv());
+    MallocSettings.limitRetainedMemory();
     Node node = Node.start(config, createsCluster);
     JitWarmUp warmUp = new JitWarmUp(node, config);
     Runnable closer =
