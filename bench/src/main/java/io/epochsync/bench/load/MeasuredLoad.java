@@ -54,14 +54,17 @@ public final class MeasuredLoad {
       2 * LIVE_CONNECTION_COUNT + ADMIN_CONNECTION_COUNT;
 
   /**
-   * Live writes wait for no handshake as long as their latency is below this. It exceeds a
-   * generator's pauses at the start of a storm, because the handshakes that follow such a pause
+   * Live writes and polls wait for no handshake as long as their latency is below this. It exceeds
+   * a generator's pauses at the start of a storm, because the handshakes that follow such a pause
    * block the loop of all live writes. See journal/write-latency.md.
    */
-  private static final double PRECONNECTED_WRITE_SECONDS = 1.25;
+  private static final double PRECONNECTED_SECONDS = 1.25;
 
   private static final Set<String> TIMELINE_OPERATIONS =
       Set.of(Metrics.LIVE_WRITE, Metrics.LIVE_POLL, Metrics.LIVE_LISTING);
+
+  /** OkHttp, browsers and the servers keep an idle connection for at least this long. */
+  private static final int KEEP_ALIVE_SECONDS = 110;
 
   private static final int CONCURRENT_NODE_COUNT = 64;
   private static final int VERIFY_CONCURRENCY = 256;
@@ -141,13 +144,20 @@ public final class MeasuredLoad {
    */
   public void openConnections() {
     int poolCount = context.urls.size() * context.plan.getShard().count();
-    double liveCount =
-        workload.liveWritesPerSecond() * workload.scale() * PRECONNECTED_WRITE_SECONDS;
+    double liveCount = workload.liveWritesPerSecond() * workload.scale() * PRECONNECTED_SECONDS;
+    double pollCount =
+        workload.livePollSeconds() == 0 || workload.livePollSeconds() > KEEP_ALIVE_SECONDS
+            ? 0
+            : workload.liveTabletCount()
+                * workload.scale()
+                / workload.livePollSeconds()
+                * PRECONNECTED_SECONDS;
     Tasks.runAll(
         context.urls,
         CONCURRENT_NODE_COUNT,
         url -> {
           livePool.openConnections(url, (int) Math.ceil(liveCount / poolCount));
+          pollPool.openConnections(url, (int) Math.ceil(pollCount / poolCount));
           adminPool.openConnections(url, Math.ceilDiv(ADMIN_CONNECTION_COUNT, poolCount));
         });
     context.refreshRoutes(adminPool, _ -> true);
