@@ -35,5 +35,14 @@ A required node stops new data of other partitions down to 32 MiB.
 The first attempt kept the exemption of small handoffs, and failed, because the tester's patients compress to under 4 MiB. The case is `added_teams_with_full_follower`.
 
 **The refusal came late under fast writes.** `full_follower_with_large_backlog` failed in one of three concurrent runs of `d4483e64`, and two of five of `2ed416e5`. One announcement polled the backlog and the next refused it,
-so it grew for up to a second: 139 to 266 pushes passed, and the failures had 240 or more. A node that saves space now announces every 50 ms until its backlog is full. Six of six runs then passed, with 110 to 140 pushes in ten of
-their twelve scenarios. The other two had 182 and 203, which is unexplained. A follower that lags before its disk is full has no such limit.
+so it grew for up to a second: 139 to 266 pushes passed, and the failures had 240 or more. A node that saved space then announced every 50 ms until its backlog is full. Six of six runs then passed, with 110 to 140 pushes in ten of
+their twelve scenarios. The other two had 182 and 203, which was unexplained.
+
+**The full node was the leader in those.** It stores every entry until it hands over, two election timeouts after its disk is full. With the case's log of the leader, 198 pushes passed when the full node led, and 118 to 123 otherwise. The wrong guess
+had been a lagging follower. These rules replace the polls, and none depends on the rate of writes:
+
+- A leader whose disk is full refuses new data.
+- Until the next announcement, all shards together let a backlog grow by 8 MiB beyond the size that its node knows. A follower with a shortage has a backlog also when it lags.
+- The log measures its free space after every 4 MiB, and a full follower reports that in response to an append.
+
+Six scenarios then had 114 to 123 pushes, and 120 in the one that the full node led. `RefusalTest` has a test for each of the first two rules.

@@ -111,10 +111,61 @@ whose speed varied twofold, and the builds differ in other changes too.
 
 `overload.yaml` at scale 0.04, with 24 hours of backlog and the same servers and build as the fourth row, had a catch-up p99 of 10.9 s, and 0.22 s for live writes, 3.7 s for polls and 0.26 s for revokes.
 
+## A full link
+
+The last two rows had a cause in the egress window. It counted a reader's bytes for 30 round trips, which is under a millisecond on loopback. Once a queue had formed, each new connection
+measured it as its smallest round trip, and so counted as a distant reader. Both made the window admit more as the link's queue grew.
+
+| Option | Verdict |
+| --- | --- |
+| A minimum for that time | It delays readers behind [stalled ones](http-server.md#bugs), whose acknowledgements take 40 ms. |
+| The smoothed round trip, which was the guess | Not built. A connection's first slice has no sample, and the weight of distant readers stays wrong. |
+| Count bytes until a later write of any connection is acknowledged | Not built. It needs a FIFO queue, and cannot tell a queue from distance. |
+| Count the bytes in the machine's transmit queue, from `SO_MEMINFO` | Not built. The `fq` discipline holds two paced packets of every slow reader there. |
+| **Count a reader in full while all its sent packets are in that queue** | A stalled reader has none there, and a paced one has others on the wire. |
+
+2,800 tablets with 36 hours of backlog arrived within 6 s at three servers with one core each. An HTB class gave all responses 400 Mbit/s. Each row is one run with zero violations.
+
+| Build | Catch-up p50; p99, s | p99 of live write; revoke; poll, s | Requests without a response |
+| --- | --- | --- | --- |
+| Before | 30.9; 73.0 | 38.4; 1.3; 54.6 | 5,186 |
+| **After** | 28.5; 72.4 | **0.11; 0.19**; 55.1 | 51 |
+
+The link needs 69 s for those 3.4 GB. The polls did not improve, probably because the storm's writes make catch-ups of them. In the case `pages_on_saturated_link`, the link's queue peaked at 2.7 instead of 12.2 MB.
+
+## The fleet's limit
+
+At full size the fleet pulls about 316 GB, which take 65 s at the 4.85 GB/s of [the program without logic](storm-with-node-speeds.md). The tablets arrive for 60 s, so the links permit a p99 of about 5 s.
+The processors decide. A p99 of 60 s needs the last tablet to finish at about 120 s, so 40 usable cores have 17 ms for each, with the kernel and the live load. The fourth run took about 28.
+
+These shares of the process are from the second run's profiles, from 20 s on.
+
+| Work | % | What is avoidable |
+| --- | --- | --- |
+| HTTP threads | 32 | Repeated handshakes of evicted tablets. See also [the profile](http-server.md#what-a-storm-leaves-to-remove). |
+| State threads | 26 | |
+| Flushes | 11 | Folds, which are 27% of them. The rest writes journal rows, roster pages and blocks, which frees the memory. |
+| Collector | 12 | Refining cards, 4.5 |
+| Workers | 11 | |
+| Compaction | 5 | The images that folds rewrite |
+
+**Folds now wait while pages do.** A journal is then folded from 128 instead of 32 KiB, and merged from four times its usual rows. Purges fold at once, as before. An import has no readers, so it leaves no longer journals.
+
+The runs below had scale 0.025, 14 queued writes for each hour offline, arrivals within 20 s and one core for each server. **The generator's one core was saturated, and the machine's speed varied,** so only ratios within a row count. Each is one run with zero violations.
+
+| Variant | CPU s: state threads | Folds and merges | Refining | Marking and pauses | Collector over state threads |
+| --- | --- | --- | --- | --- | --- |
+| Before | 42.2 | 1.9 | 4.7 | 16.1 | 0.49 |
+| **Postponed folds** | 38.7 | 0 | 3.9 | 14.0 | 0.46 |
+| Also a pause goal of 40 ms, with the same young generation | 33.6 | 0 | 1.2 | 14.0 | 0.45 |
+| Also a young generation of up to 25% | 25.6 | 0 | 1.2 | 11.6 | 0.50 |
+
+Folds were 1% of that process, and 3% on the separate machines. **Wrong guess:** a longer pause goal would save the refining. The pauses scan the same cards, so the options stay.
+Extending a storm's 60 s, so that compactions wait longer, was not built: their rate doubles with each level-0 file anyway.
+
 ## Left
 
-- **A full link with round trips of microseconds still collapses** (last two rows, an HTB class on loopback). The egress window counts bytes for only 30 round trips, so it probably limits nothing there, and the link drops packets.
-  A minimum for that time would delay readers behind [stalled ones](http-server.md#bugs). The smoothed round-trip time may tell the two cases apart.
+- The window sees only the queue of the node's own machine. Behind a slower link on another device, it admits about 1 Gbit/s for each HTTP thread (derived), and that queue can overflow as above.
 - While no tablet is queued, a poll that has become a catch-up still waits behind the admitted pulls.
 - An administrator's new connection waits behind the tablets' handshakes.
 - Readers that wait for their address's part of the egress window count as waiting for the node, even if their shared link is the limit.

@@ -127,6 +127,25 @@ An earlier attempt on separate machines, with three threads and 4 ms, had gained
 would also run every handshake and all egress, so the default is one for two processors. A loop waits only while the machine is over 50% busy and
 it has no bulk work. That adds up to 20 ms to a live write, whose latency was not measured by itself.
 
+## What a storm leaves to remove
+
+In the [full-size storm](storm-with-node-speeds.md), the HTTP threads took 149 of 498 CPU s. These are shares of their 1,553 samples on three servers, from -2 to 18 s. **Nothing here was changed,** because no avoidable part reaches 2% of the process.
+
+| Work | % | Finding |
+| --- | --- | --- |
+| Handshakes | 14 | ML-KEM is 4 of them, and stays because recorded traffic has patients' data. The signature is 1.6. |
+| `send` | 12 | One call for a small response or a slice |
+| Encryption | 9 | AES-GCM is 2.2, and BoringSSL's copy and allocation for each record about 3. |
+| Copying pages into a slice | 7 | Encrypting from the cache would save the copy, but not its cache misses. |
+| `TCP_INFO` | 4 | The fence and the egress window need it. |
+| Tokens | 3 | They were the suspect. |
+| Parsing HTTP | 3 | |
+
+Before the storm, a live write costs these threads about 100 µs, and no function but `send` and `recv` has 2%. It takes up to four packets, because the kernel acknowledges a request after at most 40 ms, which no socket option extends.
+
+**A poll's p99 included the generator's handshakes.** Its shared pool grew during the storm, and one poll could open a connection for each of its two requests. A tablet that polls every minute keeps its connection, so the generator now
+[opens them in advance](load-generator.md#slow-generator-machines). That changes the measurement and not the server. Giving resumed TLS sessions precedence was rejected, because a tablet that was offline for a night resumes too.
+
 ## Parsing pushes
 
 CPU time and allocation per mutation of 206 bytes, in pushes of 108, parser alone, three alternating runs:

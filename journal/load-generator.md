@@ -85,6 +85,23 @@ connections is not, and neither is the live load, which takes 0.8 cores at 3,125
 between threads three times. Two remedies remain untried: sending live writes from the event loop, and exercising the
 connection path before the storm.
 
+## Slow generator machines
+
+With 20 generators, each has 5% of the tablets, so one slow machine sets the p99. The report therefore has each process's own latencies, and its machine's idle and stolen cores.
+
+These are profiles of one process with 2,000 storm tablets, at scale 0.05 with 30 million records and 36 hours of backlog. Each column is one run on a shared machine.
+
+| In the first 6 s | Before | With the servers' limits for traps and inlining | Also with open connections for polls |
+| --- | --- | --- | --- |
+| CPU s | 8.0 | 7.4 | 6.7 |
+| Of that, the optimizing compiler | 1.7 | 1.0 | 0.8 |
+| p99 of a poll's team listing, ms | 556 | 1,168 | 108 |
+| p99 of the whole poll, ms | 1,048 | 2,011 | 1,082 |
+
+The rest is flat: handshakes and the kernel have about a seventh each. Frames are already decoded after the storm. The whole poll did not improve, probably because these teams of 500 patients make catch-ups of many polls.
+
+Planning one of 40 shares of `fleet-reconnect.yaml` takes 124 CPU s and 432 MB. The largest share has 8,513 tablets.
+
 ## Bugs
 
 | Bug | How it was found | Fix |
