@@ -170,7 +170,7 @@ public final class JoinedNode {
     runtime
         .getMainLoop()
         .runInBackground(
-            EventLoop.Priority.MAINTENANCE, runtime.stores()::listGroups, result::complete);
+            EventLoop.Priority.AWAITED_MAINTENANCE, runtime.stores()::listGroups, result::complete);
     return result;
   }
 

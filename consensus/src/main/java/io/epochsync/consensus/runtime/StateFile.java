@@ -36,7 +36,7 @@ public final class StateFile {
   }
 
   public void readContent(Consumer<Content> continuation) {
-    loop.runInBackground(EventLoop.Priority.MAINTENANCE, this::readFile, continuation);
+    loop.runInBackground(EventLoop.Priority.AWAITED_MAINTENANCE, this::readFile, continuation);
   }
 
   /** Completes when the output of {@code encoder}, or of a later call's encoder, is durable. */

@@ -22,7 +22,7 @@ public record PartitionStorage(
   @Override
   public CompletableFuture<DataPlane.Replica> openReplica(
       Consumer<RuntimeException> failureHandler) {
-    return runBlockingJob(this::openStore)
+    return runBlockingJob(EventLoop.Priority.AWAITED_MAINTENANCE, this::openStore)
         .thenCompose(store -> dataPlane.openReplica(partition, store, failureHandler));
   }
 
@@ -34,6 +34,7 @@ public record PartitionStorage(
   @Override
   public CompletableFuture<Void> deleteState() {
     return runBlockingJob(
+            EventLoop.Priority.MAINTENANCE,
             () -> {
               stores.destroyStore(partition);
               return partition;
@@ -46,6 +47,7 @@ public record PartitionStorage(
     RowBatch batch = new RowBatch();
     batch.put(DIVERGENCE_KEY, String.valueOf(divergence.getMessage()).getBytes(UTF_8));
     return runBlockingJob(
+            EventLoop.Priority.MAINTENANCE,
             () -> {
               Store store = stores.openStore(partition);
               store.write(batch);
@@ -65,12 +67,10 @@ public record PartitionStorage(
   }
 
   /** Returns the result or the exception of {@code job} on the event loop. */
-  private <T> CompletableFuture<T> runBlockingJob(Supplier<T> job) {
+  private <T> CompletableFuture<T> runBlockingJob(EventLoop.Priority priority, Supplier<T> job) {
     CompletableFuture<CompletableFuture<T>> outcome = new CompletableFuture<>();
     loop.runInBackground(
-        EventLoop.Priority.MAINTENANCE,
-        () -> CompletableFuture.supplyAsync(job, Runnable::run),
-        outcome::complete);
+        priority, () -> CompletableFuture.supplyAsync(job, Runnable::run), outcome::complete);
     return outcome.thenCompose(result -> result);
   }
 }

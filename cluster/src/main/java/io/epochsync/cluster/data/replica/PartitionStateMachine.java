@@ -169,7 +169,7 @@ public final class PartitionStateMachine implements ReplicatedStateMachine {
     BuildCache cache = builds.createView(replica);
     return store
         .runJob(
-            EventLoop.Priority.MAINTENANCE,
+            EventLoop.Priority.AWAITED_MAINTENANCE,
             rows -> Partition.load(partitionConfig, rows, caches, cache, replica))
         .thenAccept(
             loaded -> {
