@@ -105,7 +105,9 @@ final class JitWarmUpIT {
     return LocalCluster.start(
         LocalClusterOptions.of(directory, nodeCount, 2, basePort)
             .withTls(true)
-            .withJvmOptions(List.of("-Xmx384m"))
+            // With its niceness, the warm-up gets a twelfth of the CPU time of other tests'
+            // threads.
+            .withJvmOptions(List.of("-Xmx384m", "-XX:JavaPriority1_To_OSPriority=0"))
             .withNodeConfigOverrides(node -> node == 0 ? Map.of("warmUp", true) : Map.of()));
   }
 
