@@ -166,6 +166,7 @@ Extending a storm's 60 s, so that compactions wait longer, was not built: their 
 ## Left
 
 - The window sees only the queue of the node's own machine. Behind a slower link on another device, it admits about 1 Gbit/s for each HTTP thread (derived), and that queue can overflow as above.
+  The same case expects that failure: the queue reaches 25 MB. A fix needs a congestion controller that tells distance from a queue, for connections that start behind one.
 - While no tablet is queued, a poll that has become a catch-up still waits behind the admitted pulls.
 - An administrator's new connection waits behind the tablets' handshakes.
 - Readers that wait for their address's part of the egress window count as waiting for the node, even if their shared link is the limit.
