@@ -155,7 +155,9 @@ final class NodeCommands extends AdminSubcommand {
       printWarnings(
           pollUntil(
               "/cluster",
-              status -> status.path("isSettled").asBoolean(),
+              status ->
+                  status.path("isSettled").asBoolean()
+                      || (!action.equals("add") && StopCheck.areEvacuated(status, nodes)),
               status -> describeProgress(status, nodes)));
     }
     getOutput()

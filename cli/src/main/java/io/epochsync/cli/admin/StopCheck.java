@@ -34,16 +34,27 @@ final class StopCheck {
     IntPredicate isRemaining = node -> !nodes.contains(node) && "up".equals(healthByNode.get(node));
     List<String> groups =
         streamGroups(status)
-            .filter(
-                group ->
-                    group.findValues("node").stream()
-                        .anyMatch(node -> nodes.contains(node.asInt())))
+            .filter(group -> hasReplicaOn(group, nodes))
             .filter(group -> !keepsMajority(group.path("replicas"), isRemaining))
             .map(group -> group.path("id").asInt() < 0 ? "controller" : group.path("id").asText())
             .toList();
     return groups.isEmpty()
         ? null
         : "these partitions would have no serving majority: " + String.join(", ", groups);
+  }
+
+  /**
+   * Returns whether the drain or removal of {@code nodes} is complete. A large cluster, in which
+   * some other node is always down, may never be settled.
+   */
+  static boolean areEvacuated(JsonNode status, List<Integer> nodes) {
+    return status.path("isCurrent").asBoolean()
+        && streamGroups(status).noneMatch(group -> hasReplicaOn(group, nodes))
+        && status
+            .path("nodes")
+            .valueStream()
+            .filter(node -> nodes.contains(node.path("id").asInt()))
+            .noneMatch(node -> node.path("mode").asText().equals("removing"));
   }
 
   /** Divides the nodes into batches in which no two share a partition or the controller. */
@@ -70,6 +81,10 @@ final class StopCheck {
                 .ifPresentOrElse(
                     batch -> batch.add(node), () -> batches.add(new ArrayList<>(List.of(node)))));
     return batches;
+  }
+
+  private static boolean hasReplicaOn(JsonNode group, List<Integer> nodes) {
+    return group.findValues("node").stream().anyMatch(node -> nodes.contains(node.asInt()));
   }
 
   private static Stream<JsonNode> streamGroups(JsonNode status) {

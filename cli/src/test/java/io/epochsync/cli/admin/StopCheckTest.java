@@ -23,6 +23,22 @@ final class StopCheckTest {
   }
 
   @Test
+  void evacuationDependsOnlyOnItsOwnNodes() throws IOException {
+    JsonNode status =
+        new ObjectMapper()
+            .readTree(
+                """
+                {"isCurrent": true, "isSettled": false,
+                 "nodes": [{"id": 0, "mode": "draining"}, {"id": 1, "mode": "draining"}, {"id": 2, "mode": "removing"},
+                           {"id": 3, "mode": "draining"}, {"id": 4, "mode": "removed"}],
+                 "controller": {"replicas": [{"node": 0}]}, "partitions": [{"replicas": [{"node": 1}]}]}
+                """);
+    assertThat(StopCheck.areEvacuated(status, List.of(3, 4))).isTrue();
+    assertThat(List.of(0, 1, 2))
+        .noneMatch(node -> StopCheck.areEvacuated(status, List.of(3, node)));
+  }
+
+  @Test
   void replicaThatIsNotCaughtUpCountsForNoMajority() throws IOException {
     JsonNode status =
         new ObjectMapper()
