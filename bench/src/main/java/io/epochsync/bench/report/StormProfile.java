@@ -79,6 +79,11 @@ public record StormProfile(
           "Waiting for a core: " + pool,
           selectSeries("epochsync_thread_wait_seconds_total{pool=\"" + pool));
     }
+    for (String limit : List.of("window", "address")) {
+      rows.addCounter(
+          "HTTP threads at the egress limit: " + limit,
+          selectSeries("epochsync_egress_wait_seconds_total{limit=\"" + limit));
+    }
     rows.addCounter("Thousand writes", sample -> MUTATIONS.applyAsDouble(sample) / 1e3);
     rows.addCounter("GB pulled", sample -> PULL_BYTES.applyAsDouble(sample) / 1e9);
     rows.addGauge("Open pushes", "epochsync_http_active_requests{route=\"POST /v1/push\"");

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
 
 /**
  * Limits the bulk data that the connections of one I/O thread have queued in the network together.
@@ -49,6 +50,8 @@ final class EgressWindow {
           address -> queuedBytesByAddress.getOrDefault(address, 0L) >= EgressLimit.MIN_BYTES);
   private final Map<Channel, Sender> senders = new HashMap<>();
   private final EgressLimit limit = new EgressLimit(System.nanoTime());
+  private final LongAdder windowWaitNanos = new LongAdder();
+  private final LongAdder addressWaitNanos = new LongAdder();
   private long queuedBytes;
   private long unmeasuredBytes;
   private boolean isBlocked;
@@ -82,6 +85,16 @@ final class EgressWindow {
     return !waitingWrites.isEmpty();
   }
 
+  /** Returns for how long the window has been full. Any thread may call this method. */
+  double getWindowWaitSeconds() {
+    return windowWaitNanos.sum() / 1e9;
+  }
+
+  /** As {@link #getWindowWaitSeconds}, while every waiting write's address had its maximum. */
+  double getAddressWaitSeconds() {
+    return addressWaitNanos.sum() / 1e9;
+  }
+
   long getFreeBytes() {
     return limit.getBytes() - queuedBytes;
   }
@@ -112,7 +125,15 @@ final class EgressWindow {
       bulkExecutor.execute(this::runNextWrite);
       write.run();
     } else if (isBlocked) {
-      executor.schedule(this::runNextWrite, POLL_MICROS, TimeUnit.MICROSECONDS);
+      LongAdder waitNanos = queuedBytes < limit.getBytes() ? addressWaitNanos : windowWaitNanos;
+      long startNanos = System.nanoTime();
+      executor.schedule(
+          () -> {
+            waitNanos.add(System.nanoTime() - startNanos);
+            runNextWrite();
+          },
+          POLL_MICROS,
+          TimeUnit.MICROSECONDS);
     } else {
       isRunScheduled = false;
     }

@@ -8,6 +8,7 @@ import io.epochsync.server.auth.Authenticator;
 import io.epochsync.server.config.Address;
 import io.epochsync.server.config.NodeConfig;
 import io.epochsync.server.json.EventCache;
+import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.bootstrap.ServerBootstrap;
@@ -37,6 +38,8 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 
 /** Serves a list of routes over HTTP/1.1. Any thread may call its methods. */
@@ -141,6 +144,8 @@ public final class HttpServer implements AutoCloseable {
             return loop;
           }
         };
+    registerEgressWait(registry, "window", EgressWindow::getWindowWaitSeconds);
+    registerEgressWait(registry, "address", EgressWindow::getAddressWaitSeconds);
     Gauge.builder("epochsync.http.connections", connections::size).register(registry);
     Gauge.builder("epochsync.catch.ups.active", catchUps::getActiveCount).register(registry);
     Gauge.builder("epochsync.catch.ups.queued", catchUps::getWaitingCount).register(registry);
@@ -203,6 +208,20 @@ public final class HttpServer implements AutoCloseable {
     return new ServerChannelRecvByteBufAllocator()
         .respectMaybeMoreData(false)
         .maxMessagesPerRead(MAX_ACCEPTS_PER_POLL);
+  }
+
+  private void registerEgressWait(
+      MeterRegistry registry, String limit, ToDoubleFunction<EgressWindow> getSeconds) {
+    FunctionCounter.builder(
+            "epochsync.egress.wait.seconds",
+            eventLoops,
+            loops ->
+                StreamSupport.stream(loops.spliterator(), false)
+                    .map(loop -> ((PacedEventLoop) loop).thread.egress)
+                    .mapToDouble(getSeconds)
+                    .sum())
+        .tag("limit", limit)
+        .register(registry);
   }
 
   private void initializeConnection(Channel channel, WatchdogSupervisor supervisor) {
