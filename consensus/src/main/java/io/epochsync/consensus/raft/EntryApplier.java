@@ -30,7 +30,7 @@ final class EntryApplier {
   private static final int READ_BYTES = 256 << 10;
 
   /** A new leader applies this many postponed bytes in about 130 ms. */
-  private static final int MAX_POSTPONED_BYTES = 4 << 20;
+  static final int MAX_POSTPONED_BYTES = 4 << 20;
 
   private static final long MAX_POSTPONED_MILLIS = 30_000;
 

@@ -60,11 +60,22 @@ final class Leadership {
     return firstIndex;
   }
 
-  /** Returns whether only unapplied entries of earlier terms keep this leader from serving. */
+  /**
+   * Returns whether only unapplied entries of earlier terms have kept this leader from serving for
+   * too long. A backlog that any busy follower can have gets more time than a log on the disk.
+   */
   boolean isReplaying() {
+    boolean isBacklogShort =
+        log.isCached(replica.getAppliedIndex() + 1)
+            && log.getCachedBytes() < 2L * EntryApplier.MAX_POSTPONED_BYTES;
+    long timeoutMillis =
+        2
+            * (isBacklogShort
+                ? context.config().electionTimeoutMillis()
+                : context.config().heartbeatMillis());
     return replica.getAppliedIndex() < firstIndex
         && Math.min(log.getCommitIndex(), log.getSyncedIndex()) >= firstIndex
-        && context.getActiveMillis() - startMillis >= 2 * context.config().heartbeatMillis();
+        && context.getActiveMillis() - startMillis >= timeoutMillis;
   }
 
   List<FollowerLink> getLinks() {

@@ -72,6 +72,20 @@ final class PostponedApplyTest {
   }
 
   @Test
+  void newLeaderHasTwoSecondsForItsPostponedEntries() {
+    cluster.writeEntries(10);
+    cluster.scheduler.runFor(2_000);
+    follower.isApplyBlocked = true;
+    cluster.await(leader.getReplica().transferLeadership(1));
+
+    cluster.scheduler.runFor(1_500);
+    assertThat(leader.getReplica().getLeaderNode()).isOne();
+
+    cluster.scheduler.runFor(1_500);
+    assertThat(cluster.awaitLeader()).isNotSameAs(cluster.getNode(1));
+  }
+
+  @Test
   void followerWithPostponedEntriesCanTakeOverLeadership() {
     cluster.writeEntries(10);
     cluster.scheduler.runFor(2_000);
