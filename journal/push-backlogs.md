@@ -60,3 +60,20 @@ Chains need no earlier start either: in a full-size run, the leaders of a lost z
 | While any speed is reduced, each transfer of a chain must gain 5%. | On 480 one-core servers, single changes of speed caused up to 25 transfers. With 120 simulated nodes and 60 falls of speed, transfers fell from 835 to 676. |
 | A follower that declines readers is asked again after 0.35 s instead of 0.1. | The offers took 2.2% of the state threads at full size. The gain was not measured. |
 | Simulated storm tablets try an unresponsive node last, as both libraries do. | A tablet could wait for the lost node in each of its three steps. The gain was not measured alone. |
+
+## At full size
+
+Each row is one storm on 12 servers with 4 cores, after a restart, with zero violations. The machines differ from those of the earlier figures, and the builds have other changes too, so **the gains are not those of these changes alone.**
+
+| Run | Catch-up p50; p99; slowest, s | Earlier | Live write p99 in the worst 5 s, s | `queued` | First transfer for a backlog, s; all of them | Pushes end on the servers, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| Healthy, `130731e0` with a change to the egress window | 8.4; 17.8; 21.5 | 8.9; 17.8; 21.4 | 2.0, earlier 0.8 | 2,268 | 5.7; 5 | 10 to 18 |
+| One server cut off at 3 s, `6ac2204d` | 13.4; **26.7**; **54.0** | 13.3; 32.3; 37.3 | 3.6, earlier 7.1 | 2,366, earlier 17,214 | 5.3; 6 | 11 to about 25 |
+
+**The cut still misses 20 and 30 s.** Its slowest tablets were resyncs, which ended after background work had resumed at 30 s. Its last catch-ups were on the two servers that shared a copyset with the lost one, at 29 s against a median of 23.
+The model has no pulls, so it may underrate wider copysets. The cause of the healthy run's 2.0 s was not isolated: the median generator had a live write p99 of 0.45 s.
+
+**A transfer came back.** After the cut, two of four transfers failed. In one, the term rose by two and the old leader led again: by the code, a new leader handed over if it had not applied its postponed entries after 0.4 s, which a saturated node can need.
+An earlier run shows the same pattern. Such a leader now has 2 s, and one that reads its log from the disk still 0.4 s. `PostponedApplyTest` reproduces it; the runs above lack the fix.
+
+In the healthy run, one source gave up a leader too many, and ended 5 s before its destination. Requiring a lag of 2 s for a node's further transfers changed the model's means by -0.5 to +0.7 s, and was not kept.
