@@ -57,6 +57,20 @@ without one. [time-profile.md](time-profile.md) has the kept design at full size
   in F to I, against 2.3 to 3.2 s before and 3.5 to 4.3 s with the kept share.
 - Longer batching lengthened the push step from 10 to 14 s (D). Starting the newest handshake first showed no gain (C). It stays, because the libraries' polls often need a new connection, which the generator's rarely do.
 
+## A window of 75 ms
+
+With the 25 ms, full-size storms still had 9,000 to 12,000 open pulls at 2 GB/s, beside 7 idle cores. The window grows only while a round trip is shorter than that time, and one through two busy tunnels is not.
+Each row is one run at full size with zero violations, after a restart. **They are not a controlled comparison:** the builds and the machines differ, and only the last has the counter `epochsync_egress_wait_seconds_total`.
+
+| Window; for each address | Run | Catch-up p99, s | Pull step p50, s | Most open pulls | Most GB/s | Live write p99, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 25 ms; 1 MiB | `6320834c`, directly after loading instead | 21.5 | 2.6 | 11,217 | 2.4 | 0.53 |
+| 25 ms; 1 MiB | `6ac2204d`, one server cut off | 26.7 | 3.9 | 12,867 | 1.9 | 1.4 |
+| 75 ms; 2 MiB | `130731e0` | 17.8 | 1.4 | 6,406 | 2.6 | 0.90 |
+
+In the last run, about one of the 24 HTTP threads waited for its window. The median generator's live writes had a p99 of 0.46 s, but four slow generators had 0.8 to 2.5 s.
+That resembles run K, so **the 75 ms were kept and the 2 MiB were not.** On a full link of its own, a node now queues up to 50 ms more ahead of live writes.
+
 ## Left
 
 In the first 4 s, the generators are 85 to 95% busy with handshakes and compiling, and a poll on a new connection waits for the storm's handshakes. That sets the polls' p99 now.

@@ -14,7 +14,7 @@ from radio_relay import enter_network_namespace
 
 READER_COUNT = 200
 TEXT_LENGTH = 400_000
-# The window of one HTTP thread is 1 MiB at this rate. It misses readers whose packets have left the queue in part.
+# The window of one HTTP thread is about 1 MiB. It misses readers whose packets have left the queue in part.
 MAX_QUEUED_BYTES = 8 * MIB
 
 

@@ -11,8 +11,8 @@ final class EgressLimit {
   static final long MIN_BYTES = 1 << 20;
   static final long MAX_BYTES = 16 << 20;
 
-  /** On a busy machine, a shorter queue runs empty while the I/O thread waits for a core. */
-  static final long TARGET_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
+  /** On busy machines, a round trip with its waits for cores can take 25 ms without any queue. */
+  static final long TARGET_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(75);
 
   private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
