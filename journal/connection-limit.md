@@ -130,6 +130,7 @@ measured it as its smallest round trip, and so counted as a distant reader. Both
 | --- | --- | --- | --- |
 | Before | 30.9; 73.0 | 38.4; 1.3; 54.6 | 5,186 |
 | **After** | 28.5; 72.4 | **0.11; 0.19**; 55.1 | 51 |
+| Also [a window of 75 ms](request-classes.md#a-window-of-75-ms), with 2 MiB for each address | 30.9; 73.8 | 0.15; 1.3; 66.7 | 19 |
 
 The link needs 69 s for those 3.4 GB. The polls did not improve, probably because the storm's writes make catch-ups of them. In the case `pages_on_saturated_link`, the link's queue peaked at 2.7 instead of 12.2 MB.
 
@@ -167,7 +168,8 @@ Extending a storm's 60 s, so that compactions wait longer, was not built: their 
 
 - The window sees only the queue of the node's own machine. Behind a slower link on another device, it admits about 1 Gbit/s for each HTTP thread (derived), and that queue can overflow as above.
   The same case expects that failure: the queue reaches 25 MB. A fix needs a congestion controller that tells distance from a queue, for connections that start behind one.
-- While no tablet is queued, a poll that has become a catch-up still waits behind the admitted pulls.
+- While no tablet is queued, a poll that has become a catch-up still waits behind the admitted pulls, on a full link for up to a minute.
+  Letting it always overtake was not tried: the interrupted catch-ups of a lost server have young cursors too, and their cold builds would compete with live writes.
 - An administrator's new connection waits behind the tablets' handshakes.
 - Readers that wait for their address's part of the egress window count as waiting for the node, even if their shared link is the limit.
 - The generator pulls after its push, whereas the libraries pull at once, and so get their removals before they wait.
