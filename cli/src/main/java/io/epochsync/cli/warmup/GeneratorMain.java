@@ -62,9 +62,16 @@ final class GeneratorMain {
       throws IOException, InterruptedException {
     try (InputStream file =
         requireNonNull(GeneratorMain.class.getResourceAsStream("warm-up.yaml"))) {
-      // Conflicts that are held take other paths than those that overwrite.
+      // Conflicts that are held take other paths than those that overwrite. A priority pull
+      // takes the removals out of the catch-up, so the first and the last round have none.
       Map<String, String> overrides =
-          Map.of("seed", "" + roundIndex, "on_conflict", roundIndex == 1 ? "hold" : "overwrite");
+          Map.of(
+              "seed",
+              "" + roundIndex,
+              "on_conflict",
+              roundIndex == 1 ? "hold" : "overwrite",
+              "priority_patients_per_tablet",
+              roundIndex == 1 || roundIndex == 2 ? "8" : "0");
       return UncheckedRun.runWorkload(
           WorkloadLoader.parse(new String(file.readAllBytes(), UTF_8), overrides),
           urls,
