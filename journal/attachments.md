@@ -34,6 +34,9 @@ The limits of reference data are checked before the file is created, so simultan
 | Java keeps the bytes as segments under IDs without a copy | A new table | Erasure, encryption and every `Storage` already handle segments. It deletes one chunk in a transaction, because that needs as much free space as it deletes. |
 | TypeScript hashes with `crypto.subtle` | A library in JavaScript | It does not block the event loop, and adds no dependency. React Native must install it. |
 
+A restore can lose a write whose patient has since left the tablet. The tablet has erased that write, and with it the key, so nothing replays it. Keeping the write until its upload ends would keep the text of a lost patient.
+The bytes stay, block a wipe, and are listed with the failure `not_found`, which the restore test of each client checks.
+
 ## Throughput
 
 `AttachmentBenchmark`, on 17 cores that other builds shared. Each row is one run, with the last three of its four rounds. The load decides more than the variant, so the rows do not compare variants.
@@ -51,6 +54,16 @@ With MinIO, 4,200 sockets were in `TIME_WAIT`, because the JDK keeps only 5 idle
 
 On an idle machine, the same code passed 196 to 247 MB/s of uploads to MinIO on the same disk, with 15 to 21 ms of the node's CPU for each MB, and 377 to 413 MB/s to a directory.
 The node then used 3 to 5 of 24 cores, so its CPU is not the limit.
+
+Three further runs of `1ba93f94` with MinIO had 32 idle cores and one disk. **A node passes 200 MB/s once it is compiled,** which takes 1 to 2 GB, because its warm-up has no attachments.
+
+| Round of 537 MB | 1 | 2 | 3 | 4 |
+| --- | --- | --- | --- | --- |
+| Uploads, MB/s | 166, 99, 165 | 228, 123, 206 | 227, 211, 238 | 234, 230, 251 |
+| Downloads, MB/s | 240, 203, 233 | 370, 334, 393 | 457, 404, 439 | 448, 454, 458 |
+
+In the last round, a chunk takes 26 ms on each of the 24 connections, of which under 4 ms are the node's CPU time. So nothing in the node was changed. In a profile of all four rounds, the S3 client had 49% of an
+upload's work on its thread, and AES-GCM 24%.
 
 ## Uploads beside a storm
 

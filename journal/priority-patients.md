@@ -78,10 +78,24 @@ The full storm takes about 12 CPU ms for each tablet, so the builds alone would 
 | Share builds | They are cached, but a team's tablets rarely draw the same patient, and each write outdates its state. |
 | Do not compress | It would save a third of a build, and cost bytes on the slow links that the feature is for. Not built. |
 | Send the stored image and the later changes | It would save at most half, needs another frame in both clients, and sends more bytes: journals are as large as images. Not built. |
-| Priority pulls in two of the warm-up's four rounds | Built in `3dfa07c8`, and `JitWarmUpIT` passed. Not adopted, because it changes the compiled code of every storm, and its effect was not measured. |
-| The generator pushes beside the priority pulls | Both clients do, while the generator's pushes wait, which can overstate the rise. It costs each tablet a second connection. Built in `a2740269`, and one checked storm had no violation. Not adopted, because its effect was not measured. |
+| Send only the patient's changes after the cursor | The samples of reading and parsing the journal are 31% of a build, so it could save about two thirds, and most of the bytes. Journal rows have no feed offsets, and a mirror's have no user or time. The tablet would have to send versions, and the server to exclude changes from before its membership and of purged records. Not built. |
+| Skip the states on a fast link, or in a storm | A reverse proxy hides the link from the server, and a storm at the shift change is when a nurse needs them. Not built. |
+| The generator pushes beside the priority pulls | Both clients do, but it saves no work in a storm that the CPU limits, and costs each tablet a second handshake. Built in `a2740269`. Not adopted, and not measured. |
+| Priority pulls in two of the warm-up's four rounds | Adopted; see below. |
 
-The comparison of the last two options ran three storms at once, each with warm-up on 10 cores. All six runs exceeded the timeout of 200 s that was set for them, and gave no figure.
+### The warm-up
+
+These are single storms at scale 0.02 with one core for each server, and without a violation. The machine's speed varied almost twofold, as the second row shows, so only the compiler's time is evidence.
+
+| Priority patients | Priority pulls in the warm-up | p99, s | Server CPU, s | The compiler's CPU until the p99, s |
+| --- | --- | --- | --- | --- |
+| 0 | No | 0.24 | 3.0 | 0.1 |
+| 0 | Yes | 0.33, 1.15 | 3.3, 5.6 | 0.1, 0.4 |
+| 8 | No | 2.43, 2.19 | 9.0, 7.5 | 1.2, 1.0 |
+| 8 | Yes | 2.30, 1.40 | 7.5, 5.4 | 0.5, 0.2 |
+
+Without priority patients, the compiler had 0.4 cores in the first second either way. With them, the warm-up saves it about 0.7 CPU seconds.
+The builds remain: in a profile after the warm-up, they had 18% of the samples from 2 s before the storm until 4 s into it, about 0.35 ms for each state. **A storm this small saturates its three cores for one second, so they still multiply its p99.**
 
 ## The Java client with many teams
 
