@@ -18,6 +18,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CountDownLatch;
@@ -375,6 +376,24 @@ class AttachmentApiTest {
     Files.move(directory.resolve("unmounted"), directory.resolve("files"));
     awaitDeletion(purge);
     assertThat(listStoredChunks()).isEmpty();
+  }
+
+  @Test
+  void nodeWithoutAStoreAppliesTheRecordAndRefusesItsChunks(@TempDir Path otherDirectory)
+      throws Exception {
+    node.close();
+    node = new TestNode(otherDirectory, Collections.singletonMap("location", null));
+    patient = new TestPatient(node);
+    patient.importChart();
+
+    assertThat(pushAttachment("k", "photo", photo)).isEqualTo("applied");
+
+    assertThat(
+            List.of(
+                uploadChunk("photo", 0, photo.getChunk(0), "k"),
+                send("nurse", "GET", "photo?key=k"),
+                send("colleague", "GET", "photo/chunks/0")))
+        .allSatisfy(response -> assertThat(getText(response)).contains("503", "files.location"));
   }
 
   @Test
