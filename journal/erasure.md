@@ -151,6 +151,14 @@ Not measured: a sweep at full customer size, or during a storm.
 After these runs, every compaction of the log was limited to two groups at a time, and to a sync alone if the last checkpoint
 suffices. Its effect on latency and on loading is not measured.
 
+## Sweeps under continuous faults
+
+Two histories on four nodes had a kill, wipe, drain or replacement every 5 to 20 s, and no sweep ended for 155 and 170 s. The logs show no defect.
+Each logged wait named a replica that was starting, stopped, behind or receiving a snapshot. The four sweeps that ended took 3 to 9 s from their last start.
+
+A sweep needs one moment in which no participant has the data, so all must be up and keep their replicas between two polls. A restarted node repeats its part, because its disk may be an older one.
+At full size a sweep takes minutes, so a node that restarts more often than that holds it back until it is removed. The purge's status names such nodes.
+
 ## Bytes written by the log
 
 Each server's `write_bytes` in `/proc` grew by 100 MiB/s at only 3,125 writes/s. The log wrote 1 MiB of zeros ahead in one call,
