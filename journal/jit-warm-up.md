@@ -94,6 +94,42 @@ Three servers with one core each were killed 10 s before a storm at scale 0.04, 
 
 So `restart-all.yaml` still misses twice the healthy p99 plus 5 s on one core. The profile of the first 38 s has the compilers at 36%, HTTP threads at 17%, the state thread at 15%, workers at 14%, mostly for indexes, and the JVM's start at 7%.
 
+## One core without a warm-up
+
+A machine with 4 GiB omits the warm-up, and its compilers then take [a quarter of the process](many-machines.md) in the first storm. **No option helped both that storm and one after a restart,** so the JVM's options are unchanged.
+Only the niceness of the replicas' loads has [changed](rolling-restart.md).
+
+These runs of `restart-all.yaml` have scale 0.025, TLS, 16 partitions, no warm-up, and one core and 2 GiB for each of three servers. They alternated on a shared machine, and had zero violations.
+
+| | `c9bbec8d` | **Loads without niceness** | That, with C1 alone |
+| --- | --- | --- | --- |
+| With the restart: catch-up p99, s | 37.6 | 19.8, 23.6 | 16.0, 15.6 |
+| The last node was ready after, s | 39 | 16, 13 | 12, 22 |
+| CPU s until the p99; the compilers' part | 108; 43 | 57; 21 and 67; 24 | 47; 6 and 44; 5 |
+| Nodes that were judged down | 0 | 0, 0 | 3, 3 |
+| Without the restart: catch-up p99, s | | 1.57, 1.60 | 1.31, 2.29 |
+| CPU s of the state threads; of the compilers | | 1.1; 1.7 and 1.2; 1.7 | 1.4; 0.3 and 2.3; 0.4 |
+| Loading the backlog, s | 33 | 23, 26, 28, 23 | 28, 30, 41, 27 |
+
+The first column also lacks other changes of this release. **`restart-all.yaml` still misses twice the healthy p99 plus 5 s,** which is 8.2 s here. The storm starts 6 s after the processes, and they need 5 s to listen.
+
+C1 alone was built as the launcher's default for one core, and dropped. It shortens a cold storm by a quarter, but every later one and every import would be slower.
+
+Each of these ran once, about 15 s after saved nodes began to listen, at scale 0.03. Runs on this machine can differ by more than the first four rows do.
+
+| Options | Catch-up p99, s | CPU s; the compilers' part |
+| --- | --- | --- |
+| **Unchanged** | 9.1 | 27; 11 |
+| C2's thresholds times six | 8.7 | 26; 9 |
+| Less inlining and five rounds of loop optimizations | 9.1 | 28; 11 |
+| C1 alone | 7.6 | 20; 3 |
+| No profiling while C2 has a queue | 15.5 | 47; 19 |
+| Both compilers at niceness 7 | 15.6 | 47; 8 |
+
+- **A smaller warm-up was not built.** Its generator has 400 MB, and the node stays 300 MB larger, which 4 GiB do not leave beside a full heap and cache. It could not help after a restart either.
+- A comparison of six variants on an idle machine gave no figures, because loading took 165 s of its timeout of 200 s.
+- `JitWarmUpIT` took up to 431 s, because the warm-up's niceness left it little CPU time beside other tests. Without that niceness, its longest test took 58 s at a load average of 23 to 35.
+
 ## Failures
 
 - **23 of 30 servers with 4 GiB ran out of memory.** With `AlwaysPreTouch`, the heap and the cache took 2.9 GB before the warm-up, whose check counted only the used part of the cache. Each of up to ten interrupted attempts also

@@ -16,7 +16,7 @@ Its other replicas were still loading and replaying, and a replay runs in the cl
 | --- | --- |
 | **No planned leader until all of the node's replicas serve** | Built, in the controller alone. It applies only under load and for at most a minute, so that one stopped replica does not idle its node. A slow or stopping leader still takes any successor. |
 | No leader until the replica's patient indexes are loaded | Not built. It needs a new field in the heartbeat, and a node has 750,000 indexes of 140 µs each. A roll would reach the last node of a copyset while that led all its partitions, and hand them over at once to nodes that had never led. |
-| **Loading replicas without niceness** | Built. The loads needed 0.8 CPU s, but took 10 to 25 s beside the compilers. [An earlier attempt](jit-warm-up.md#an-aot-cache-with-profiles-and-other-attempts) was reverted, because nodes were then judged down in the storm. |
+| **Loading replicas without niceness** | Built. The loads needed 0.8 CPU s, but took 10 to 25 s beside the compilers. [An earlier attempt](jit-warm-up.md#an-aot-cache-with-profiles-and-other-attempts) was reverted, because nodes were then judged down in the storm. That did not recur, and `restart-all.yaml` [fell from 38 s to 20 and 24 s](jit-warm-up.md#one-core-without-a-warm-up). |
 
 Each row is one run with zero violations on a shared machine, without the warm-up. The first had a longer backlog.
 
