@@ -68,12 +68,20 @@ Each row is one storm on 12 servers with 4 cores, after a restart, with zero vio
 | Run | Catch-up p50; p99; slowest, s | Earlier | Live write p99 in the worst 5 s, s | `queued` | First transfer for a backlog, s; all of them | Pushes end on the servers, s |
 | --- | --- | --- | --- | --- | --- | --- |
 | Healthy, `130731e0` with a change to the egress window | 8.4; 17.8; 21.5 | 8.9; 17.8; 21.4 | 2.0, earlier 0.8 | 2,268 | 5.7; 5 | 10 to 18 |
-| One server cut off at 3 s, `6ac2204d` | 13.4; **26.7**; **54.0** | 13.3; 32.3; 37.3 | 3.6, earlier 7.1 | 2,366, earlier 17,214 | 5.3; 6 | 11 to about 25 |
+| One server cut off at 3 s, `6ac2204d` | 13.4; **26.7**; **54.0** | 13.3; 32.3; 37.3 | 3.6, earlier 7.1 | 2,366, earlier 17,214 | 5.3; 6 | 11 to 25 on nine. The report has 52 for two, although the writes were back at the live rate from 25 s. |
+| A zone cut off at 2 s, `c30631a3` with that change | 21.3; **44.2**; **72.4** | 15.4; 36.6; 47.5 | 5.3, earlier 3.8 | 37,489, earlier 15,526 | 12.0; 3 | 26 to about 45 |
 
 **The cut still misses 20 and 30 s.** Its slowest tablets were resyncs, which ended after background work had resumed at 30 s. Its last catch-ups were on the two servers that shared a copyset with the lost one, at 29 s against a median of 23.
 The model has no pulls, so it may underrate wider copysets. The cause of the healthy run's 2.0 s was not isolated: the median generator had a live write p99 of 0.45 s.
 
+**The zone run is worse than the earlier one, and no run on equal machines separates the build from the machines.** Its writes were already 30% fewer in the first 8 s. Two causes of its tail remain:
+
+- With two stripes, the eight survivors formed two closed rings of four, each with 32 partitions. One ring had both machines that lost most to their hypervisors, so no transfer could relieve it.
+- A server of that ring led 10 partitions, and was saturated until 42 s. It had more than its 5,000 tablets, so it queued, and the planner never saw its backlog. Counting queued tablets was not built: they follow a leader only when they return, which would delay the feedback by seconds.
+
+That run's report also interpolates the cut servers, which it reached again after 72 s. They add 4.4 cores to its CPU rows.
+
 **A transfer came back.** After the cut, two of four transfers failed. In one, the term rose by two and the old leader led again: by the code, a new leader handed over if it had not applied its postponed entries after 0.4 s, which a saturated node can need.
-An earlier run shows the same pattern. Such a leader now has 2 s, and one that reads its log from the disk still 0.4 s. `PostponedApplyTest` reproduces it; the runs above lack the fix.
+An earlier run shows the same pattern. Such a leader now has 2 s, and one that reads its log from the disk still 0.4 s. `PostponedApplyTest` reproduces it; only the zone run has the fix, and none of its transfers came back.
 
 In the healthy run, one source gave up a leader too many, and ended 5 s before its destination. Requiring a lag of 2 s for a node's further transfers changed the model's means by -0.5 to +0.7 s, and was not kept.
