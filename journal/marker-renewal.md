@@ -24,7 +24,7 @@ These disks equal those of a cluster that crashed before the removal, and then h
 - Each fence waits for a majority of its own voters to renew, while it waits for their gates. The directory's voters renew from the operation's start. A later copy of the directory finishes the operation by itself.
 - A file `created-directory-*` is never renewed. If it is original and a marker is not, an earlier copy has overwritten the node's files, which no move does. A partition with such a voter and a stale majority closes the cluster.
 - All other nodes learn from their next heartbeat that there was a removal, and renew then. After about a second, the rule of half the nodes holds as before.
-- A node keeps two markers, and replaces the older one. The other is durable already, so one sync of the directory suffices. Renewals are at least 20 ms apart.
+- A node keeps two markers, and replaces the older one. The other is durable already, so one sync of the directory suffices. Renewals are 20 ms apart [on average](access-latency.md).
 
 The first case above therefore stays undetected for about a second after a removal, or for up to the minute of the periodic renewal while the controller is down. A restore of only one partition's majority in place now closes the cluster, which it did not before.
 
