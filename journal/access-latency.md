@@ -75,4 +75,12 @@ Four clusters ran `hot-teams.yaml` at once, at scale 0.035 with a fifteenth of i
 | Also a 90th percentile of 80 ms | 6.9 | 75; 481 | 205 |
 | A median of 25 ms | 6.5 | 68; 501 | 162 |
 
-No target changed the p99, so none was kept. ABRESULT
+No target changed the p99, so none was kept. In the same round, four clusters without the changes above had a live write p99 of 286 to 346 ms.
+That suggested a regression, so both builds ran side by side with three seeds, on a busy machine and with zero violations. The later build also has other changes, and each storm has about seven revokes.
+
+| Build | Catch-up p99, s | Live write p99, ms | Revoke p50, ms | Slowest revoke, ms |
+| --- | --- | --- | --- | --- |
+| `c9bbec8d` | 4.8, 3.9, 6.2 | 290, 321, 407 | 272, 311, 337 | 460, 378, 795 |
+| **After** | 2.9, 5.5, 3.4 | 232, 343, 266 | 167, 232, 187 | 287, 418, 521 |
+
+It did not recur, and the earlier difference is unexplained. The live writes' gain is within the noise, so **the regression against 0.4.0 remains.**

@@ -29,7 +29,7 @@ The number of sequential messages is therefore what the server can change withou
 | Urgent loads have their own threads, at normal priority. They had waited for a low-priority worker to finish its page. | Not measured alone. The last two rows above compare the two pools. |
 | [The fence overlaps the report](fence.md#the-fence-overlaps-the-report) | 14 messages for a revoke instead of 20 |
 | A mirror that forwards a write waits for its own inbox, and not for the home to learn of it. These writes are 2.5% of all, so they set the p99. | 6 messages instead of 8. `ForwardedWriteTest` measured 6.1 mean delays instead of 8.3. |
-| A link between two partitions has two small batches in flight instead of one. With 2 deliveries a second of 0.18 s each, a third of the messages had found their link busy. | In that test, such a write takes 1.02 times as long as one on an idle link, instead of 1.58. The second batch repeats the first one's messages, so it needs no order. |
+| A link between two partitions has two small batches in flight instead of one. With 2 deliveries a second of 0.18 s each, a third of the messages had found their link busy. | In that test, such a write takes 1.02 times as long as one on an idle link, instead of 1.58. The second batch repeats the first one's messages, so it needs no order. [A later rule](access-latency.md#changes) replaces this one. |
 
 ## The generator had measured itself
 
