@@ -30,3 +30,15 @@ Each row is one run, and the first is two. The node had about 1,375 MiB of anony
 | **The same with a trim threshold of 1 MiB** | **1,482** | Kept, through `mallopt`, so that it applies with every launcher |
 
 The compiled code is the purpose of the warm-up, and stays.
+
+## Result
+
+`865ba9d5` and `80120ace` ran `shift-change.yaml` and `full-resync.yaml` alternately, three times each, at scale 0.02 with 4 GiB for each of three servers. [The runs](pull-cost.md#results) also have the times.
+
+| Peak resident memory of a server, MiB | |
+| --- | --- |
+| 0.4.0 | 3,787 to 3,906 |
+| With the warm-up | 3,867 to 3,922 |
+| Without it (`full-resync.yaml`) | 3,789 to 3,817 |
+
+The difference is now about 65 MiB, and no server exceeded its 4,096. The CPU time of the additional page faults was not measured.
