@@ -73,3 +73,10 @@ With 36 servers the slowest tablet took 47 s, and with a server cut off 54 s. **
 ones had a pull of 41 s. The late ends of the phase of resyncs probably come from online tablets that regain a team.
 
 The likely cause is the read timeout of 30 s after a lost TCP reset. The send gate resets 45 to 111 connections in a healthy storm of twelve servers, and the kernel does not repeat a reset. That was not reproduced.
+
+## With a zone cut off
+
+Workers took 353 CPU s with `c30631a3`, against 127 and 147 in earlier runs. The earlier tables have only the 32 reachable cores, and this one all 48. Two reachable servers had 21 and 29 CPU s of workers
+in about 45 s, and one had 22 in an earlier run. A cut server had 11, for filtering and loading indexes. Those figures explain about 245; the rest may be passes of the other cut servers.
+
+From 47 to 62 s, one server spent about one core on the bundles of resyncs. Why it did not use more was not found.
