@@ -13,6 +13,7 @@ import io.epochsync.protocol.Operations;
 import io.epochsync.simulation.cluster.SimulatedSocket;
 import io.epochsync.simulation.workload.DirectReader;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -50,6 +51,39 @@ final class PageClassTest {
     List<PageClass> pageClasses = reader.takePageClasses();
     assertThat(pageClasses).startsWith(PageClass.LIVE).isSorted();
     assertThat(pageClasses.indexOf(PageClass.CATCH_UP)).isEqualTo(16);
+  }
+
+  @Test
+  void pollDoesNotWaitBehindTheBuildsOfPriorityPages() {
+    List<String> patients = IntStream.range(0, 256).mapToObj(index -> "priority-" + index).toList();
+    patients.forEach(patient -> scenario.importPatient(patient, "north"));
+    scenario.awaitResult(
+        scenario.administrator.setMembership("south", Scenario.NURSE.user(), true));
+    DirectReader poller = new DirectReader(scenario.cluster, Scenario.NURSE, "south");
+    scenario.pullEvents(poller, scenario.leader);
+    scenario.pullEvents(reader, scenario.leader);
+    patients.stream()
+        .map(patient -> scenario.pushRecord(scenario.leader, patient, "visit"))
+        .toList()
+        .forEach(scenario::awaitResult);
+    // The poll needs a build for the state of this gained patient.
+    scenario.importPatient("gained", "south");
+
+    List<CompletableFuture<Void>> priorityEnds =
+        patients.stream()
+            .map(patient -> reader.startPriorityPull(scenario.leader, patient).end())
+            .toList();
+    scenario.scheduler.awaitResult(
+        CompletableFuture.anyOf(priorityEnds.toArray(CompletableFuture[]::new)), 60_000);
+    scenario.awaitResult(scenario.startPull(poller, scenario.leader).end());
+
+    assertThat(priorityEnds.stream().filter(CompletableFuture::isDone).count())
+        .isLessThan(patients.size() / 2);
+    assertThat(poller.takeEvents()).hasAtLeastOneElementOfType(Event.State.class);
+    priorityEnds.forEach(scenario::awaitResult);
+    assertThat(reader.takeEvents())
+        .filteredOn(Event.State.class::isInstance)
+        .hasSize(patients.size());
   }
 
   @Test

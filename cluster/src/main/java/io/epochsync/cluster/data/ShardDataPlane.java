@@ -288,8 +288,7 @@ final class ShardDataPlane implements DataPlane {
             router,
             builds,
             pageMemory,
-            queues.changePages,
-            queues.resyncPages,
+            queues,
             devices,
             balancer,
             dataPlanes.syncService);

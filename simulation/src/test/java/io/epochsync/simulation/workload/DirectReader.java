@@ -9,6 +9,7 @@ import io.epochsync.protocol.ApiException;
 import io.epochsync.protocol.Event;
 import io.epochsync.protocol.Frame;
 import io.epochsync.protocol.FrameCodec;
+import io.epochsync.protocol.Limits;
 import io.epochsync.protocol.PullRequest;
 import io.epochsync.simulation.cluster.SimulatedCluster;
 import io.epochsync.simulation.cluster.SimulatedNode;
@@ -39,6 +40,20 @@ public final class DirectReader {
   /** Pulls from the cursor of the latest page that has arrived. */
   public Pull startPull(
       SimulatedNode node, int maxBytes, SyncService.PageEncoding encoding, boolean follow) {
+    return startPull(node, new PullRequest(team, cursor, false, maxBytes, 0, follow), encoding);
+  }
+
+  /** Requests the state of {@code patient} as a priority patient. */
+  public Pull startPriorityPull(SimulatedNode node, String patient) {
+    return startPull(
+        node,
+        new PullRequest(team, cursor, false, Limits.DEFAULT_PAGE_BYTES, 0, false)
+            .withPriorityPatients(List.of(patient)),
+        SyncService.PageEncoding.BINARY);
+  }
+
+  private Pull startPull(
+      SimulatedNode node, PullRequest request, SyncService.PageEncoding encoding) {
     CompletableFuture<Void> end = new CompletableFuture<>();
     SimulatedSocket.Receiver receiver =
         new SimulatedSocket.Receiver() {
@@ -64,14 +79,7 @@ public final class DirectReader {
             end.complete(null);
           }
         };
-    return new Pull(
-        cluster.startPull(
-            node,
-            author,
-            new PullRequest(team, cursor, false, maxBytes, 0, follow),
-            encoding,
-            receiver),
-        end);
+    return new Pull(cluster.startPull(node, author, request, encoding, receiver), end);
   }
 
   /** Returns the classes of the pages that have arrived since the previous call. */

@@ -33,6 +33,9 @@ public final class AdmissionQueues {
   /** Keeps the workers busy for an iteration of a saturated state thread, which starts the next. */
   private static final int MAX_BUILDING_PAGES = 64;
 
+  /** Their jobs have the class of a poll's job, which waits for the workers behind all of them. */
+  private static final int MAX_BUILDING_PRIORITY_PAGES = 16;
+
   private static final int MAX_WAITING_PAGES = 200_000;
 
   private final EventLoop loop;
@@ -56,6 +59,9 @@ public final class AdmissionQueues {
 
   public final AdmissionQueue changePages;
   public final AdmissionQueue resyncPages;
+
+  /** Separate from {@link #changePages}, so that polls do not wait behind a storm's states. */
+  public final AdmissionQueue priorityPages;
 
   public AdmissionQueues(EventLoop loop, MemoryPool memory) {
     this.loop = loop;
@@ -86,14 +92,21 @@ public final class AdmissionQueues {
     importedPatients = createPatientQueue("imported patients");
     pushedPatients = createPatientQueue("new patients");
 
-    changePages = createPageQueue("pages");
-    resyncPages = createPageQueue("resync pages");
+    changePages = createPageQueue("pages", MAX_BUILDING_PAGES);
+    resyncPages = createPageQueue("resync pages", MAX_BUILDING_PAGES);
+    priorityPages = createPageQueue("priority pages", MAX_BUILDING_PRIORITY_PAGES);
   }
 
   public List<QueueStatistics> collectQueueStatistics() {
     return Stream.concat(
             Stream.of(bulkWrites.collectStatistics()),
-            Stream.of(purges, importedPatients, pushedPatients, changePages, resyncPages)
+            Stream.of(
+                    purges,
+                    importedPatients,
+                    pushedPatients,
+                    changePages,
+                    resyncPages,
+                    priorityPages)
                 .map(AdmissionQueue::collectStatistics))
         .toList();
   }
@@ -107,8 +120,8 @@ public final class AdmissionQueues {
         MAX_PUSH_HOLD_MILLIS);
   }
 
-  private AdmissionQueue createPageQueue(String name) {
+  private AdmissionQueue createPageQueue(String name, int maxBuildingCount) {
     return new AdmissionQueue(
-        loop, name, () -> MAX_BUILDING_PAGES, MAX_WAITING_PAGES, MAX_HOLD_MILLIS);
+        loop, name, () -> maxBuildingCount, MAX_WAITING_PAGES, MAX_HOLD_MILLIS);
   }
 }

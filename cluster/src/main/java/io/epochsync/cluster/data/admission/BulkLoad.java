@@ -18,6 +18,7 @@ public final class BulkLoad {
   private final EventLoop loop;
   private final AdmissionQueue changePages;
   private final AdmissionQueue resyncPages;
+  private final AdmissionQueue priorityPages;
   private final BooleanSupplier hasWaitingReaders;
   private long clusterBacklogEndMillis = Long.MIN_VALUE;
 
@@ -27,6 +28,7 @@ public final class BulkLoad {
     bulkWrites = queues.bulkWrites;
     changePages = queues.changePages;
     resyncPages = queues.resyncPages;
+    priorityPages = queues.priorityPages;
   }
 
   /** Starts the updates of {@link #storms}. */
@@ -57,12 +59,15 @@ public final class BulkLoad {
   /** Returns whether a resync is being built, or any pages have recently had to wait. */
   public boolean hasWaitingPages() {
     return changePages.wasRecentlyBusy()
+        || priorityPages.wasRecentlyBusy()
         || resyncPages.getRunningWeight() > 0
         || hasWaitingReaders.getAsBoolean();
   }
 
-  /** Returns whether the pushes or changes of returning tablets have recently had to wait. */
+  /** Returns whether the pushes or pages of returning tablets have recently had to wait. */
   public boolean hasWaitingCatchUps() {
-    return bulkWrites.hasPushBacklog() || changePages.wasRecentlyBusy();
+    return bulkWrites.hasPushBacklog()
+        || changePages.wasRecentlyBusy()
+        || priorityPages.wasRecentlyBusy();
   }
 }

@@ -3,6 +3,7 @@ package io.epochsync.cluster.data.sync;
 import io.epochsync.cluster.api.PageClass;
 import io.epochsync.cluster.api.SyncService;
 import io.epochsync.cluster.data.admission.AdmissionQueue;
+import io.epochsync.cluster.data.admission.AdmissionQueues;
 import io.epochsync.cluster.data.fence.PageMemory;
 import io.epochsync.consensus.runtime.EventLoop;
 import io.epochsync.core.cursor.StartPosition;
@@ -27,8 +28,7 @@ final class PullPlanner {
   private final EventLoop loop;
   private final Hashes hashes;
   private final PageMemory pageMemory;
-  private final AdmissionQueue changePages;
-  private final AdmissionQueue resyncPages;
+  private final AdmissionQueues queues;
   private final Partition state;
   private final Pull pull;
   private final Author reader;
@@ -38,16 +38,14 @@ final class PullPlanner {
       EventLoop loop,
       Hashes hashes,
       PageMemory pageMemory,
-      AdmissionQueue changePages,
-      AdmissionQueue resyncPages,
+      AdmissionQueues queues,
       Partition state,
       Pull pull,
       Author reader) {
     this.loop = loop;
     this.hashes = hashes;
     this.pageMemory = pageMemory;
-    this.changePages = changePages;
-    this.resyncPages = resyncPages;
+    this.queues = queues;
     this.state = state;
     this.pull = pull;
     this.reader = reader;
@@ -101,7 +99,10 @@ final class PullPlanner {
   }
 
   AdmissionQueue selectQueue(PagePlan plan) {
-    return plan.isResync() ? resyncPages : changePages;
+    if (plan.isResync()) {
+      return queues.resyncPages;
+    }
+    return plan.endsWithPriorityEvent() ? queues.priorityPages : queues.changePages;
   }
 
   /**

@@ -9,6 +9,7 @@ import io.epochsync.cluster.api.PageClass;
 import io.epochsync.cluster.api.PageFrame;
 import io.epochsync.cluster.control.state.HistoryRecord;
 import io.epochsync.cluster.data.admission.AdmissionQueue;
+import io.epochsync.cluster.data.admission.AdmissionQueues;
 import io.epochsync.cluster.data.erasure.DeviceConfirmations;
 import io.epochsync.cluster.data.fence.GatedTransmission;
 import io.epochsync.cluster.data.fence.PageMemory;
@@ -123,8 +124,7 @@ final class PullSession implements GatedTransmission.Sender {
       CursorCodec cursors,
       SharedBuilds builds,
       PageMemory pageMemory,
-      AdmissionQueue changePages,
-      AdmissionQueue resyncPages,
+      AdmissionQueues queues,
       DeviceConfirmations devices,
       LostCursorCheck lostCursors,
       ReaderBalancer balancer,
@@ -158,8 +158,7 @@ final class PullSession implements GatedTransmission.Sender {
     readerKey = new ReaderBalancer.ReaderKey(teamName, reader.user(), reader.device());
     unsentWork = balancer.registerPull(this);
     isFollowing = pull.request().follow() && pull.isStream();
-    planner =
-        new PullPlanner(loop, hashes, pageMemory, changePages, resyncPages, state, pull, reader);
+    planner = new PullPlanner(loop, hashes, pageMemory, queues, state, pull, reader);
     keepalive = new StreamKeepalive(loop, pull, this::createKeepalivePage);
     long waitMillis = pull.request().waitSeconds() * 1000L;
     startMillis = loop.getMonotonicMillis();

@@ -4,7 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.epochsync.cluster.api.SyncService;
 import io.epochsync.cluster.control.state.HistoryRecord;
-import io.epochsync.cluster.data.admission.AdmissionQueue;
+import io.epochsync.cluster.data.admission.AdmissionQueues;
 import io.epochsync.cluster.data.erasure.DeviceConfirmations;
 import io.epochsync.cluster.data.fence.PageMemory;
 import io.epochsync.cluster.data.replica.SharedBuilds;
@@ -30,8 +30,7 @@ public final class PullStarter {
   private final PartitionRouter router;
   private final SharedBuilds builds;
   private final PageMemory pageMemory;
-  private final AdmissionQueue changePages;
-  private final AdmissionQueue resyncPages;
+  private final AdmissionQueues queues;
   private final DeviceConfirmations devices;
   private final LostCursorCheck lostCursors;
   private final ReaderBalancer balancer;
@@ -46,8 +45,7 @@ public final class PullStarter {
       PartitionRouter router,
       SharedBuilds builds,
       PageMemory pageMemory,
-      AdmissionQueue changePages,
-      AdmissionQueue resyncPages,
+      AdmissionQueues queues,
       DeviceConfirmations devices,
       ReaderBalancer balancer,
       SyncService dispatcher) {
@@ -59,8 +57,7 @@ public final class PullStarter {
     this.router = router;
     this.builds = builds;
     this.pageMemory = pageMemory;
-    this.changePages = changePages;
-    this.resyncPages = resyncPages;
+    this.queues = queues;
     this.devices = devices;
     lostCursors = new LostCursorCheck(view, router);
     this.balancer = balancer;
@@ -127,8 +124,7 @@ public final class PullStarter {
                     cursors,
                     builds,
                     pageMemory,
-                    changePages,
-                    resyncPages,
+                    queues,
                     devices,
                     lostCursors,
                     balancer,
