@@ -68,6 +68,7 @@ final class PageClassTest {
         .forEach(scenario::awaitResult);
     // The poll needs a build for the state of this gained patient.
     scenario.importPatient("gained", "south");
+    reader.takePageClasses();
 
     List<CompletableFuture<Void>> priorityEnds =
         patients.stream()
@@ -81,6 +82,7 @@ final class PageClassTest {
         .isLessThan(patients.size() / 2);
     assertThat(poller.takeEvents()).hasAtLeastOneElementOfType(Event.State.class);
     priorityEnds.forEach(scenario::awaitResult);
+    assertThat(reader.takePageClasses()).containsOnly(PageClass.PRIORITY);
     assertThat(reader.takeEvents())
         .filteredOn(Event.State.class::isInstance)
         .hasSize(patients.size());

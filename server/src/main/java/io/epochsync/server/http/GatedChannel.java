@@ -219,6 +219,8 @@ final class GatedChannel implements ResponseChannel {
   static long selectQueueNanos(PageClass pageClass, long startNanos, long nowNanos) {
     return switch (pageClass) {
       case LIVE -> startNanos - TimeUnit.MILLISECONDS.toNanos(PageClass.LIVE_ADVANTAGE_MILLIS);
+      case PRIORITY ->
+          startNanos - TimeUnit.MILLISECONDS.toNanos(PageClass.PRIORITY_ADVANTAGE_MILLIS);
       case CATCH_UP -> startNanos;
       case RESYNC -> nowNanos;
     };

@@ -23,6 +23,18 @@ final class PageQueueOrderTest {
         .doesNotHaveDuplicates();
   }
 
+  @Test
+  void priorityPageFollowsALaterPollAndPrecedesAnEarlierCatchUp() {
+    long starvingPriorityPage = selectQueueNanos(PageClass.PRIORITY, 90);
+    long poll = selectQueueNanos(PageClass.LIVE, 99);
+    long priorityPage = selectQueueNanos(PageClass.PRIORITY, 93);
+    long catchUp = selectQueueNanos(PageClass.CATCH_UP, 87);
+
+    assertThat(List.of(starvingPriorityPage, poll, priorityPage, catchUp))
+        .isSorted()
+        .doesNotHaveDuplicates();
+  }
+
   private static long selectQueueNanos(PageClass pageClass, long startSeconds) {
     return GatedChannel.selectQueueNanos(
         pageClass, TimeUnit.SECONDS.toNanos(startSeconds), TimeUnit.SECONDS.toNanos(NOW_SECONDS));

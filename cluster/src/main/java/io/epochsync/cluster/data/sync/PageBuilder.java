@@ -69,7 +69,7 @@ final class PageBuilder {
   CompletableFuture<Optional<BuiltPage>> build(PageClass pageClass) {
     EventLoop.Priority priority =
         switch (pageClass) {
-          case LIVE -> EventLoop.Priority.LIVE_READ;
+          case LIVE, PRIORITY -> EventLoop.Priority.LIVE_READ;
           case CATCH_UP -> EventLoop.Priority.READ;
           case RESYNC -> EventLoop.Priority.BULK_READ;
         };

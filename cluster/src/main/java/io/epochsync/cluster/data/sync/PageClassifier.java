@@ -38,7 +38,7 @@ final class PageClassifier {
   /** Updates the class for {@code plan}, which starts at {@code position}. */
   void recordPlan(Team team, StartPosition position, PagePlan plan) {
     if (plan.endsWithPriorityEvent()) {
-      current = PageClass.LIVE;
+      current = PageClass.PRIORITY;
     } else if (plan.isResync()) {
       current = PageClass.RESYNC;
     } else if (current == PageClass.RESYNC

@@ -120,7 +120,7 @@ final class PullPlanner {
           - Math.floorMod(
               startMillis - hashes.hashText(pull.request().team()), RESYNC_GROUPING_MILLIS);
     }
-    return pageClass == PageClass.LIVE ? nowMillis - PageClass.LIVE_ADVANTAGE_MILLIS : nowMillis;
+    return pageClass.isBulk() ? nowMillis : nowMillis - PageClass.LIVE_ADVANTAGE_MILLIS;
   }
 
   /** Returns the totals before {@code plan}. Behind the horizon, states replace the changes. */

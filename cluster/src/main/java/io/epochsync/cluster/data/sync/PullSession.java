@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.epochsync.cluster.api.GatedResponse;
-import io.epochsync.cluster.api.PageClass;
 import io.epochsync.cluster.api.PageFrame;
 import io.epochsync.cluster.control.state.HistoryRecord;
 import io.epochsync.cluster.data.admission.AdmissionQueue;
@@ -212,7 +211,7 @@ final class PullSession implements GatedTransmission.Sender {
    * continue.
    */
   boolean isMovable() {
-    return pull.isStream() && classifier.getCurrentClass() != PageClass.LIVE && pendingMove == null;
+    return pull.isStream() && classifier.getCurrentClass().isBulk() && pendingMove == null;
   }
 
   /**
@@ -328,7 +327,7 @@ final class PullSession implements GatedTransmission.Sender {
     }
     classifier.recordPlan(team, position, plan);
     if (!mayTakeLong
-        && classifier.getCurrentClass() != PageClass.LIVE
+        && classifier.getCurrentClass().isBulk()
         && plan.scope().hasRecordData()
         && state.store.findLoaded(() -> planner.planRemovals(team, position)) == null
         && refuseLongPull(true)) {
@@ -587,7 +586,7 @@ final class PullSession implements GatedTransmission.Sender {
     } else if (replica.gate.trySend(
         response, plan.scope(), requireNonNull(memory), pull.channel(), this)) {
       memory = null;
-      if (canSendKeepalive() && classifier.getCurrentClass() != PageClass.LIVE) {
+      if (canSendKeepalive() && classifier.getCurrentClass().isBulk()) {
         keepalive.scheduleWithdrawal();
       }
     } else {
