@@ -97,6 +97,43 @@ These are single storms at scale 0.02 with one core for each server, and without
 Without priority patients, the compiler had 0.4 cores in the first second either way. With them, the warm-up saves it about 0.7 CPU seconds.
 The builds remain: in a profile after the warm-up, they had 18% of the samples from 2 s before the storm until 4 s into it, about 0.35 ms for each state. **A storm this small saturates its three cores for one second, so they still multiply its p99.**
 
+### At full size
+
+Each column is one storm of 40,000 tablets on 12 servers with 4 cores, without a violation. **The target of 15% is missed by far.** The changes below do not reduce the work.
+
+| | Without | With 8 (`c3892183`) |
+| --- | --- | --- |
+| Catch-up p50; p99, s | 8.4; 17.8 | 22.6; 39.7 |
+| Priority patients current, p50; p99, s | | 11.0; 21.8 |
+| p99 of polls, s | 1.05 | 13.8 |
+| CPU s until the p99: the process; its workers | 441; 94 | 960; 371 |
+| Cores taken by the hypervisor, of 48 | 5.1 | 6.7 |
+
+- **The workers.** In the profiles of three servers, single states took 53% of the workers' samples. That is about 195 of the 277 further seconds, or 0.66 ms for each of the 294,298 states, against the estimated 0.35.
+  Reading RocksDB took 53% of a build, decompressing and applying 23%, and encoding 23%. A likely reason for the slower reads is that 90 million records fit no cache.
+  About 25 s are work that the other storm did after its p99. The rest has the usual kinds of work, in a storm that lasted twice as long under the same live load.
+  **Wrong guess:** the states would evict the prepared blocks. They use the cache's spare region, and the profiles show no surge of block builds.
+- **The polls.** Priority pages had the class `live`, so a poll waited in order behind them in two queues. Up to 10,000 pages waited for a build, while 33,000 pulls were open.
+  The others probably waited in the egress queue, which gets a sixth of an HTTP thread while handshakes wait. Locally, a node had 654 open pulls and 26 MB of reserved pages, but only 10 builds.
+- **The resets.** The 27,357 requests without a response include a rolling restart after the storm, and an earlier rolling restart had 22,967. It also erased the counters of resets, so their cause is inferred.
+  The other storm had 110 such requests and 111 resets by the send gate, which aborts a page that is unacknowledged 150 ms after a fence. The generator that logged the resets had a loop lag of 1.4 s.
+- **The 66,723 `queued`.** They began while the state builds still ran at the rank `LIVE`, above the pushes, so the admission limit was at its minimum of 620.
+
+Priority pages now have their own build queue, with a window of 16 for each shard, and the class `priority`, which is 7.5 s behind `live` and 7.5 s ahead of `catch_up` in the egress queue.
+A priority page therefore overtakes only catch-ups that have waited for less than 7.5 s, instead of 15 s. The report's row "Pages waiting for a build" no longer counts it.
+
+Below, 2,500 tablets with 8 priority patients arrived at three servers with one core each, TLS and no warm-up. Each row is one run without a violation. The machine's speed varied, as the CPU column shows.
+
+| Build | Polls of the first 5 s, p50; p99, s | p99 of all polls, s | p99 of priority patients; catch-ups, s | Server CPU, s |
+| --- | --- | --- | --- | --- |
+| Before | 3.1; 6.1 | 6.0 | 8.3; 11.4 | 37 |
+| Own build queue | 2.0; 4.2 | 4.0 | 6.3; 8.5 | 27 |
+| **Also the class `priority`** | 0.24; 2.0 | 1.9 | 5.9; 8.7 | 30 |
+| The same, with the machine overloaded | 0.43; 1.0 | 5.5 | 12.2; 19.9 | 50 |
+
+The build queue alone gained nothing there, because few pages waited for a build. In `PageClassTest`, a poll without it follows 226 of 256 priority pages.
+Polls still wait behind priority pages that are older than 7.5 s, which probably explains the last row. To meet the target, a priority page must send changes instead of a state.
+
 ## The Java client with many teams
 
 A sync without changes took 21 to 30 s with 2,000 teams, because each response made the engine filter and sort all pullers, and each lookup of a patient visited all teams.
