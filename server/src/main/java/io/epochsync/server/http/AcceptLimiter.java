@@ -7,8 +7,8 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * The listener's handler, which counts each accepted connection. Above the {@link ConnectionLimit}
- * it starts evictions. While those do not keep up, new connections stay in the kernel's queue, in
- * order and at no cost to the node. Owned by the listener's I/O thread.
+ * it starts evictions. While those or the handshakes do not keep up, new connections stay in the
+ * kernel's queue, in order and at no cost to the node. Owned by the listener's I/O thread.
  */
 final class AcceptLimiter extends ChannelInboundHandlerAdapter {
   private static final long POLL_MILLIS = 5;
@@ -27,8 +27,8 @@ final class AcceptLimiter extends ChannelInboundHandlerAdapter {
     context.fireChannelRead(message);
     if (limit.isExceeded()) {
       scheduleEvictions.run();
-      updateAccepting(context.channel());
     }
+    updateAccepting(context.channel());
   }
 
   private void updateAccepting(Channel listener) {

@@ -320,6 +320,7 @@ final class CatchUpQueue {
     private @Nullable BooleanSupplier waitsForNode;
     private boolean isReleased;
     private boolean wasRequested;
+    private int retryAfterSeconds;
 
     private Permit(Caller caller, long queuedMillis) {
       this.caller = caller;
@@ -339,6 +340,7 @@ final class CatchUpQueue {
         }
         return null;
       } catch (ApiException refusal) {
+        retryAfterSeconds = refusal.getRetryAfterSeconds();
         return refusal;
       }
     }
@@ -388,6 +390,11 @@ final class CatchUpQueue {
 
     synchronized boolean wasRefused() {
       return wasRequested && device == null;
+    }
+
+    /** Returns whether the last refusal has told the device to return within a few seconds. */
+    synchronized boolean hasShortDelay() {
+      return retryAfterSeconds * 1_000L <= LONG_DELAY_MILLIS;
     }
   }
 }

@@ -17,6 +17,16 @@ final class ConnectionLimit {
   /** The most connections that are accepted ahead of the evictions that make room for them. */
   private static final int MAX_EXCESS_COUNT = 256;
 
+  /** Evictions and closed connections keep the count of a full node within this part of it. */
+  private static final int FULL_MARGIN_DIVISOR = 16;
+
+  /**
+   * A full node accepts nothing while more than this part of its connections wait in a {@link
+   * HandshakeQueue}. Those cannot be evicted, so they would replace the connections in use, whose
+   * clients would then need handshakes too.
+   */
+  private static final int HANDSHAKE_BACKLOG_DIVISOR = 8;
+
   /** A shortage has ended if no request was refused for this long. */
   private static final long SHORTAGE_GAP_NANOS = TimeUnit.SECONDS.toNanos(2);
 
@@ -24,6 +34,7 @@ final class ConnectionLimit {
   private final LongSupplier clockNanos;
   private final AtomicLong openCount = new AtomicLong();
   private final AtomicLong busyCount = new AtomicLong();
+  private final AtomicLong queuedHandshakeCount = new AtomicLong();
   private long shortageStartNanos;
   private long lastRefusalNanos;
 
@@ -41,9 +52,18 @@ final class ConnectionLimit {
     return openCount.get() > maxCount;
   }
 
+  boolean isFull() {
+    return openCount.get() > maxCount - maxCount / FULL_MARGIN_DIVISOR;
+  }
+
+  void addQueuedHandshakes(int difference) {
+    queuedHandshakeCount.addAndGet(difference);
+  }
+
   /** Returns whether the node may accept a connection, for which it may have to evict another. */
   boolean mayAccept() {
-    return openCount.get() <= maxCount + Math.min(MAX_EXCESS_COUNT, maxCount / 8);
+    return openCount.get() <= maxCount + Math.min(MAX_EXCESS_COUNT, maxCount / 8)
+        && !(isFull() && queuedHandshakeCount.get() > maxCount / HANDSHAKE_BACKLOG_DIVISOR);
   }
 
   /** Changes the number of connections that have an admitted request. */

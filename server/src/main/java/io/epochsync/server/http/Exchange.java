@@ -234,7 +234,9 @@ final class Exchange {
     }
     CatchUpQueue.Permit permit = catchUpPermit;
     if (permit != null && permit.wasRefused()) {
-      return IdleConnections.State.QUEUED;
+      return permit.hasShortDelay()
+          ? IdleConnections.State.RETRYING_SOON
+          : IdleConnections.State.QUEUED;
     }
     return permit != null && gatedChannel != null && permit.wasAcquired()
         ? IdleConnections.State.CAUGHT_UP

@@ -24,6 +24,8 @@ final class IdleConnections {
     CAUGHT_UP(250, 0),
     /** Its tablet waits in the {@link CatchUpQueue}. */
     QUEUED(250, 10_000),
+    /** As {@link #QUEUED}, with a delay so short that the connection can last until the retry. */
+    RETRYING_SOON(250, 30_000),
     /** It can be in its handshake, between two steps of a sync, or that of a live client. */
     OTHER(2_000, 30_000),
     /** Its token was not a tablet's. A revoke must not wait behind a storm's handshakes. */

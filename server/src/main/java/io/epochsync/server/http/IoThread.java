@@ -23,6 +23,12 @@ final class IoThread {
    */
   private static final int HANDSHAKE_WEIGHT = 5;
 
+  /**
+   * At the connection limit, most handshakes end in a refusal and their queue never empties. Only
+   * pages end catch-ups, and so reduce that load. See journal/connection-limit.md.
+   */
+  private static final int FULL_NODE_HANDSHAKE_WEIGHT = 1;
+
   static final int MAX_SLICE_BYTES = 512 << 10;
   static final int DEFAULT_SLICE_BYTES = 128 << 10;
   private static final int MIN_SLICE_BYTES = 4 << 10;
@@ -31,6 +37,7 @@ final class IoThread {
   final IdleConnections idleConnections;
 
   private final EventExecutor executor;
+  private final ConnectionLimit connectionLimit;
   private final StarvationMeter starvation;
   private final long responseBudgetBytes;
   private final HandshakeQueue handshakes = new HandshakeQueue();
@@ -51,6 +58,7 @@ final class IoThread {
       ConnectionLimit connectionLimit,
       StarvationMeter starvation) {
     idleConnections = new IdleConnections(executor, connectionLimit);
+    this.connectionLimit = connectionLimit;
     this.starvation = starvation;
     this.executor = executor;
     egress = new EgressWindow(executor, this::queueEgressTask);
@@ -59,6 +67,7 @@ final class IoThread {
 
   /** Queues the input of a new connection behind all socket events and ordinary tasks. */
   void queueHandshakeFlight(Runnable task, boolean isFirst) {
+    connectionLimit.addQueuedHandshakes(1);
     handshakes.addFlight(task, isFirst);
     scheduleBulkRun();
   }
@@ -118,6 +127,11 @@ final class IoThread {
     scheduleBulkRun();
   }
 
+  private Runnable takeHandshakeFlight() {
+    connectionLimit.addQueuedHandshakes(-1);
+    return handshakes.takeFlight();
+  }
+
   private boolean hasBulkTasks() {
     return !handshakes.isEmpty() || !egressTasks.isEmpty();
   }
@@ -133,15 +147,16 @@ final class IoThread {
   private void runBulkTasks() {
     long startNanos = System.nanoTime();
     long nowNanos = startNanos;
+    int handshakeWeight = connectionLimit.isFull() ? FULL_NODE_HANDSHAKE_WEIGHT : HANDSHAKE_WEIGHT;
     try {
       while (hasBulkTasks() && nowNanos - startNanos < BULK_QUANTUM_NANOS) {
         boolean isContended = !handshakes.isEmpty() && !egressTasks.isEmpty();
         boolean isEgressNext = isContended ? egressCreditNanos > 0 : handshakes.isEmpty();
-        (isEgressNext ? egressTasks.remove() : handshakes.takeFlight()).run();
+        (isEgressNext ? egressTasks.remove() : takeHandshakeFlight()).run();
         long elapsedNanos = System.nanoTime() - nowNanos;
         nowNanos += elapsedNanos;
         if (isContended) {
-          egressCreditNanos += isEgressNext ? -elapsedNanos : elapsedNanos / HANDSHAKE_WEIGHT;
+          egressCreditNanos += isEgressNext ? -elapsedNanos : elapsedNanos / handshakeWeight;
         }
       }
     } finally {

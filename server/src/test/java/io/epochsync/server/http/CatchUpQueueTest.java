@@ -158,6 +158,20 @@ class CatchUpQueueTest {
   }
 
   @Test
+  void reportsAShortDelayOnlyWhileRetryAfterIsAFewSeconds() {
+    fillQueue();
+    CatchUpQueue.Permit early = createPermit(4);
+    assertThat(early.tryAcquire(false).getRetryAfterSeconds()).isOne();
+    assertThat(early.hasShortDelay()).isTrue();
+
+    IntStream.range(5, 100).forEach(index -> createPermit(index).tryAcquire(false));
+    nowMillis += 12_000;
+    CatchUpQueue.Permit late = createPermit(100);
+    assertThat(late.tryAcquire(false).getRetryAfterSeconds()).isEqualTo(12);
+    assertThat(late.hasShortDelay()).isFalse();
+  }
+
+  @Test
   void countsNoRequestThatEndedBeforeItsAdmission() {
     CatchUpQueue.Permit permit = createPermit(0);
     permit.release();
