@@ -164,8 +164,23 @@ The runs below had scale 0.025, 14 queued writes for each hour offline, arrivals
 Folds were 1% of that process, and 3% on the separate machines. **Wrong guess:** a longer pause goal would save the refining. The pauses scan the same cards, so the options stay.
 Extending a storm's 60 s, so that compactions wait longer, was not built: their rate doubles with each level-0 file anyway.
 
+## Handshakes displaced pages and connections
+
+The first run at full size (`c30631a3` with the window of 75 ms, twelve servers) collapsed. 54% of the 280,000 tablets were current after 271 s. The rate fell from about 1,600 to 600 tablets a second at 15 s.
+The counters are from about 320 s, and the profile is that of one server from 20 to 190 s. That server got about 2.3 of its 4 cores, and its peers 2.7.
+
+| Cause | Evidence | Change |
+| --- | --- | --- |
+| The queue of handshakes never emptied, so pages had a sixth of the HTTP threads' bulk time | Handshakes had 3,997 of its 4,571 samples, and 22% of the process. The limit of catch-ups follows their rate, so its minimum of 620 was a symptom. | Above 15/16 of the connection limit, both get equal time. |
+| A connection that waits for its handshake cannot be evicted, so new ones replaced those in use, whose clients then reconnected | Nine servers were at or within 20 of the count at which accepting stops, so they had nothing to evict. They had evicted 186,000 to 279,000 connections each. One had 1,060,723 listen overflows. The backlog itself has no metric, and is inferred. | Above 15/16, a node stops accepting while an eighth of its connections wait for a handshake. |
+| A tablet that had to return within seconds lost its connection before those of ended watches and team lists | Many refusals counted only the 620 active tablets as ahead, which gives a delay of a few seconds. One server sent 275,506 responses with status 503. | With a `Retry-After` of up to 8 s, its connection has the same priority as theirs. |
+| A request that waits 3 s for its connection starts a watch, which is a handshake on the next node | Each server answered 66,000 to 131,000 watches. | None. It is the clients' rule. |
+
+Nothing changes below 15/16 of the limit. The changes were not measured apart.
+
 ## Left
 
+- The count ahead is too low by every poll that has passed the queue, so tablets return before their turn. An exact rank would instead count the tablets that another node has served.
 - The window sees only the queue of the node's own machine. Behind a slower link on another device, it admits about 1 Gbit/s for each HTTP thread (derived), and that queue can overflow as above.
   The same case expects that failure: the queue reaches 25 MB. A fix needs a congestion controller that tells distance from a queue, for connections that start behind one.
 - While no tablet is queued, a poll that has become a catch-up still waits behind the admitted pulls, on a full link for up to a minute.
