@@ -178,6 +178,18 @@ The counters are from about 320 s, and the profile is that of one server from 20
 
 Nothing changes below 15/16 of the limit. The changes were not measured apart.
 
+Below, 7,000 tablets arrived within 6 s at three servers with one core each, 1,500 connections, TLS and no warm-up. **This does not reproduce the collapse.** The rows are in the order of the runs,
+each with zero violations, on a busy machine whose speed varied.
+
+| Build | Catch-up p50; p99, s | p99 of live write; poll; revoke, s | Servers' CPU s | `queued`; `overloaded` |
+| --- | --- | --- | --- | --- |
+| After | 7.1; 13.5 | 0.20; 5.5; 0.40 | 51 | 1,770; none |
+| Before | 15.0; 29.0 | 0.22; 13.7; 0.55 | 93 | 4,059; 190 |
+| Before | 12.1; 22.3 | 0.25; 8.4; 0.46 | 65 | 3,469; 267 |
+| After | 9.1; 18.6 | 0.21; 6.7; **5.8** | 63 | 3,305; 35 |
+
+The slow revokes of the last run were not examined. An administrator's new connection probably waited in the kernel's queue, which is in order, whereas a node starts every second handshake from the newest.
+
 ## Left
 
 - The count ahead is too low by every poll that has passed the queue, so tablets return before their turn. An exact rank would instead count the tablets that another node has served.
