@@ -46,3 +46,7 @@ had been a lagging follower. These rules replace the polls, and none depends on 
 - The log measures its free space after every 4 MiB, and a full follower reports that in response to an append.
 
 Six scenarios then had 114 to 123 pushes, and 120 in the one that the full node led. `RefusalTest` has a test for each of the first two rules.
+
+**A fixed growth of 8 MiB was too much for an almost full disk.** An independent tester (a model) left one node 80 MiB, which permits a backlog of 1 MiB. In four of four runs 5 to 7 MB passed, and after a second failure
+purges or revokes got 503. The growth is now also at most the backlog's own limit, computed from the free space that heartbeats already report. In two runs, 4 pushes of 400 kB then passed, and the removals took 1 and 2 s.
+A smaller constant was rejected, because it would also refuse pushes for a lagging follower with much more space.

@@ -75,24 +75,26 @@ final class RefusalTest {
     scenario.cluster.getNodes().forEach(node -> node.setDiskSpace(new DiskSpace(1 << 30, 100_000)));
     scenario.otherNode.getMachine().getDisk().limitFreeBytes(2_000);
     setShortage(DISK_SHORTAGE, scenario.otherNode);
-    Random random = new Random(1);
-    byte[] image = new byte[600_000];
 
     // The announced space would permit 64 MiB, and the 20 pushes have 16 MB.
-    assertThatThrownBy(
-            () -> {
-              for (int index = 0; index < 20; index++) {
-                random.nextBytes(image);
-                String text = Base64.getEncoder().encodeToString(image);
-                Operation operation =
-                    Operation.create("visit" + index, Edit.createTextField("image", text));
-                pushMutations(List.of(createMutation("p1", operation, false)));
-              }
-            })
+    assertThatThrownBy(() -> pushImages(20))
         .hasMessageContaining("has no space to catch up on more log entries");
 
     scenario.scheduler.runFor(1_500);
     scenario.awaitResult(scenario.pushRecord(scenario.leader, "p1", "last"));
+  }
+
+  @Test
+  void backlogGrowthBetweenAnnouncementsIsLimitedByTheFreeSpace() {
+    scenario.cluster.getNodes().forEach(node -> node.setDiskSpace(new DiskSpace(1 << 30, 100_000)));
+    scenario.otherNode.setDiskSpace(new DiskSpace(80 << 20, 640 << 20));
+    scenario.scheduler.runFor(3_000);
+    scenario.otherNode.getMachine().getDisk().limitFreeBytes(2_000);
+    setShortage(DISK_SHORTAGE, scenario.otherNode);
+
+    // The free space permits 1 MiB, and the 4 pushes have 3.2 MB.
+    assertThatThrownBy(() -> pushImages(4))
+        .hasMessageContaining("has no space to catch up on more log entries");
   }
 
   @Test
@@ -265,5 +267,16 @@ final class RefusalTest {
         "north",
         true,
         createsPatient);
+  }
+
+  private void pushImages(int pushCount) {
+    Random random = new Random(1);
+    byte[] image = new byte[600_000];
+    for (int index = 0; index < pushCount; index++) {
+      random.nextBytes(image);
+      String text = Base64.getEncoder().encodeToString(image);
+      Operation operation = Operation.create("visit" + index, Edit.createTextField("image", text));
+      pushMutations(List.of(createMutation("p1", operation, false)));
+    }
   }
 }

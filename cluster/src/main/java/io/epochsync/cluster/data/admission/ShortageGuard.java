@@ -55,7 +55,7 @@ public final class ShortageGuard {
    */
   private static final int BACKLOG_SPACE_FACTOR = 16;
 
-  /** All shards together let a backlog exceed the size that its node knows by this much. */
+  /** All shards together let a backlog exceed the size that its node knows by at most this. */
   private static final long MAX_BACKLOG_GROWTH_BYTES = 8 << 20;
 
   /** A backlog leaves this fraction of the disk's reserve for removals. */
@@ -269,7 +269,17 @@ public final class ShortageGuard {
             .filter(partition -> view.getReplicaNodes(partition).contains(node))
             .count();
     long ledCount = Math.max(1, summarizeBacklogs(node).getCount());
-    return knownBytes + MAX_BACKLOG_GROWTH_BYTES * ledCount / Math.max(ledCount, partitionCount);
+    return knownBytes + computeMaxGrowthBytes(node) * ledCount / Math.max(ledCount, partitionCount);
+  }
+
+  /** On an almost full disk, the growth must not exceed the limit of the backlog itself. */
+  private long computeMaxGrowthBytes(int node) {
+    NodeCapacity capacity = capacities.findCapacity(node);
+    if (capacity == null) {
+      return MAX_BACKLOG_GROWTH_BYTES;
+    }
+    long usableBytes = getUsableBytes(new DiskSpace(capacity.freeBytes(), capacity.reserveBytes()));
+    return Math.clamp(usableBytes / BACKLOG_SPACE_FACTOR, 0, MAX_BACKLOG_GROWTH_BYTES);
   }
 
   private NodeShortage checkBacklog(NodeShortage latest) {
