@@ -125,3 +125,6 @@ checkpoint of the failed replica. A restart would then have skipped the entry. T
 - Replicas of 0.1.0 have no digest and different checkpoints, so it starts at the first level-2 entry, from every team's counters.
 - With one voter down, two that differ cannot tell which is right. Stopping either would lose the majority that the third needs to catch up,
   so both keep replicating and refuse requests. If the third catches up by a snapshot, it has the leader's digest, whether that is right or not.
+
+**`node add` of a removed node of an earlier release.** An independent tester (a model) added one after the next level was committed, and it became active although it could not start. The controller's leader now refuses that
+if it knows the node's levels. A later leader may not know them, because they are stored only for nodes that have supported a level above the committed one. That remains a known issue.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochsync.cluster.api.AdminCall;
+import io.epochsync.cluster.api.ClusterStatus.NodeMode;
 import io.epochsync.cluster.control.state.ClusterState;
 import io.epochsync.cluster.control.state.FeatureLevelRecord;
 import io.epochsync.cluster.control.state.StateRecord;
@@ -89,6 +90,31 @@ class RollingUpgradeTest {
   }
 
   @Test
+  void removedNodeOfTheOldReleaseIsAddedOnlyAfterItsUpgrade() {
+    AdminCall call = AdminCall.of("admin");
+    TestNode removed = removeOldNodeAndCommit(call);
+
+    assertThat(cluster.awaitFailure(cluster.getService().addNodes(call, 3)))
+        .hasMessageContainingAll("node 3 supported feature level 1", "upgrade it");
+
+    removed.setSupportedLevels(1, LATEST);
+    removed.startProcess(false);
+    cluster.runFor(5_000);
+    assertThat(cluster.awaitResult(cluster.getService().addNodes(call, 3))).isTrue();
+  }
+
+  /** Known issue: the call should be refused, but no record has the levels of that node. */
+  @Test
+  void newControllerAddsARemovedNodeOfTheOldRelease() {
+    AdminCall call = AdminCall.of("admin");
+    removeOldNodeAndCommit(call);
+    cluster.getNode(cluster.waitUntilSettled().controller().leader()).killProcess();
+    cluster.runFor(30_000);
+
+    assertThat(cluster.awaitResult(cluster.getService().addNodes(call, 3))).isTrue();
+  }
+
+  @Test
   void firstEntryWithADigestExposesAnEarlierDivergence() {
     cluster.getNodes().forEach(node -> restartWithLevels(node, LATEST));
     partition.corruptFeed(cluster.getNode(2));
@@ -108,6 +134,19 @@ class RollingUpgradeTest {
 
     assertThatThrownBy(() -> new ClusterState().applyChanges(changes.toByteArray()))
         .hasMessageContaining("has committed feature level " + (LATEST + 1));
+  }
+
+  private TestNode removeOldNodeAndCommit(AdminCall call) {
+    cluster.getNodes().forEach(node -> restartWithLevels(node, LATEST));
+    TestNode removed = cluster.addNode(3, "zone-0", true);
+    removed.setSupportedLevels(1, 1);
+    removed.startProcess(false);
+    cluster.waitForStatus(status -> status.nodes().size() == 4 && status.isSettled());
+    cluster.awaitResult(cluster.getService().removeNodes(call, 3));
+    cluster.waitForStatus(status -> status.nodes().get(3).mode() == NodeMode.REMOVED);
+    removed.killProcess();
+    cluster.awaitResult(cluster.getService().commitFeatureLevel(call, LATEST));
+    return removed;
   }
 
   private void restartWithLevels(TestNode node, int maximum) {

@@ -180,7 +180,7 @@ final class ControllerLeader {
     for (int remaining = body.readCount(); remaining > 0; remaining--) {
       modes.put(body.readVarintAsInt(), body.readEnum(NodeMode.values()));
     }
-    return commitCall(call, () -> NodePlanner.changeModes(state, modes));
+    return commitCall(call, () -> NodePlanner.changeModes(state, observeNodes(), modes));
   }
 
   private CompletableFuture<byte[]> declareRestore(OperatorCall call, String name) {

@@ -66,6 +66,22 @@ public final class FeatureLevelPlanner {
     return List.of(new FeatureLevelRecord(level));
   }
 
+  /** Throws {@link ApiException} if {@code node} is known not to support the committed level. */
+  static void requireCommittedLevel(ClusterState state, Observation observation, int node) {
+    LevelRange levels = findLevels(state, observation, node);
+    if (levels != null && !levels.contains(state.getFeatureLevel())) {
+      throw new ApiException(
+          ErrorCode.CONFLICT,
+          "node "
+              + node
+              + " supported "
+              + levels
+              + " when it was last up, but level "
+              + state.getFeatureLevel()
+              + " is committed; upgrade it and start it first");
+    }
+  }
+
   /**
    * Returns the levels of the last heartbeat that this controller has got, or else the stored ones.
    */

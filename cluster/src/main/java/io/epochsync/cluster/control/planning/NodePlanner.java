@@ -52,13 +52,18 @@ public final class NodePlanner {
   /**
    * Returns the records that give nodes the modes that an operator asks for.
    *
-   * @throws ApiException if a node is unknown, or too few active nodes would remain
+   * @throws ApiException if a node is unknown, a removed one does not support the feature level, or
+   *     too few active nodes would remain
    */
-  public static List<StateRecord> changeModes(ClusterState state, Map<Integer, NodeMode> modes) {
+  public static List<StateRecord> changeModes(
+      ClusterState state, Observation observation, Map<Integer, NodeMode> modes) {
     List<StateRecord> records = new ArrayList<>();
     modes.forEach(
         (node, mode) -> {
           NodeRecord known = getKnownNode(state, node);
+          if (known.mode() == NodeMode.REMOVED && mode == NodeMode.ACTIVE) {
+            FeatureLevelPlanner.requireCommittedLevel(state, observation, node);
+          }
           boolean staysRemoved = known.mode() == NodeMode.REMOVED && mode != NodeMode.ACTIVE;
           if (known.mode() != mode && !staysRemoved) {
             records.add(known.withMode(mode));
