@@ -48,5 +48,5 @@ had been a lagging follower. These rules replace the polls, and none depends on 
 Six scenarios then had 114 to 123 pushes, and 120 in the one that the full node led. `RefusalTest` has a test for each of the first two rules.
 
 **A fixed growth of 8 MiB was too much for an almost full disk.** An independent tester (a model) left one node 80 MiB, which permits a backlog of 1 MiB. In four of four runs 5 to 7 MB passed, and after a second failure
-purges or revokes got 503. The growth is now also at most the backlog's own limit, computed from the free space that heartbeats already report. In two runs, 4 pushes of 400 kB then passed, and the removals took 1 and 2 s.
+purges or revokes got 503. The growth is now also at most the backlog's own limit, computed from the free space that heartbeats already report. In three runs, 4 or 5 pushes of 400 kB then passed, and the removals took 1 to 2 s.
 A smaller constant was rejected, because it would also refuse pushes for a lagging follower with much more space.
