@@ -72,3 +72,5 @@ nodes' warm-up and the load, so they gave no figure. In the two that reached the
 
 At scale 0.02, with 32 uploads for the same ratio as 200 at 0.125, three seeds had a p99 of 1.45, 1.64 and 1.08 s, against 1.67, 0.91 and 1.40 s without uploads. The medians differ by 4%,
 but the runs vary by far more than the limit of 10%, so this does not prove it. The p50 rose by 4, 30 and 5%.
+
+At full size, uploads [raised the p99 by 18%](storm-of-the-release.md), in one run each.

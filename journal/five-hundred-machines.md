@@ -38,3 +38,41 @@ The import took 140 s and the backlog 110 s in the first run. This table is that
 - **The first cluster never reported `isSettled` in four minutes.** One machine was paused for 84% of the time, needed 352 s to become ready, and was down for part of the load. Eleven others were rated below the usual speed while the cluster was idle, so leaders kept moving. A procedure that waits for `isSettled` does not suit so many shared machines.
 - The late ends of the pushes are single requests: the last server had 0.03 of the mean work. Why the slowest tablets took 46 s was not isolated.
 - **No limit was measured.** The program without logic finished no tablet on these machines with the settings for 12 servers, and was not repeated.
+
+## Three times the job
+
+`4b095de6` ran `shift-change.yaml` at scale 3 on 36 servers with 4 cores and 192 partitions, with 60 generators, directly after loading, and with zero violations.
+The catch-up p50 was 13.4 s, the p99 **24.8 s** and the maximum 47.1 s. The p99 of live writes was 0.81 s, of polls 1.5 s and of revokes 1.7 s.
+
+**The ratio to 12 servers is uncertain.** The same build took 24.9 s on 12 servers at that time, but four of their disks were full. [The release](storm-of-the-release.md) takes 18.7 s, which gives 1.33 against the required 1.25, but it has the larger egress window.
+For each 12 servers, the process took 589 CPU s until the p99. The slowest tablets had a pull of 41 s, which may be the read timeout after a lost TCP reset. That was not reproduced.
+
+| Phase ends on the servers, s | Half | 90% | Last | The last |
+| --- | --- | --- | --- | --- |
+| Pushes | 15.7 | 43.9 | 44.9 | Server 33: 1.23 of the mean work, 0.6 idle and 0.2 stolen cores |
+| Catch-ups | 23.1 | 25.9 | 27.2 | Server 14: 0.28 of the mean work, 0.2 idle and 2.3 stolen cores |
+| Resyncs | 30.7 | 45.7 | 46.7 | Server 16: 0.82 of the mean work, 0.9 idle and 0.2 stolen cores |
+
+| Cores or rate, at seconds | -30 to 0 | 0 to 5 | 5 to 10 | 10 to 15 | 15 to 20 | 20 to 25 | 25 to 47 | Until the p99 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Server process | 68.3 | 72.6 | 75.6 | 73.5 | 67.0 | 68.0 | 62.6 | 1767 |
+| - state threads | 14.8 | 22.1 | 28.1 | 26.3 | 19.0 | 13.9 | 14.5 | 544 |
+| - http threads | 8.6 | 29.8 | 21.2 | 20.9 | 21.7 | 16.9 | 9.6 | 550 |
+| - worker threads | 35.0 | 11.4 | 13.5 | 15.3 | 18.3 | 30.6 | 16.7 | 437 |
+| - log threads | 0.9 | 1.1 | 1.1 | 1.0 | 0.9 | 0.8 | 1.1 | 24.0 |
+| - store threads | 5.4 | 2.0 | 1.4 | 1.1 | 1.3 | 1.7 | 16.3 | 36.9 |
+| - compiler threads | 0.3 | 3.1 | 3.9 | 2.2 | 1.1 | 0.9 | 0.2 | 55.5 |
+| - collector threads | 2.1 | 2.8 | 5.6 | 5.9 | 3.8 | 2.3 | 3.3 | 102 |
+| - other threads | 1.0 | 0.7 | 0.7 | 0.8 | 0.9 | 0.9 | 0.7 | 20.0 |
+| Kernel and other programs | 25.0 | 34.8 | 33.4 | 34.2 | 34.1 | 32.4 | 28.5 | 837 |
+| Taken by the hypervisor | 18.4 | 25.0 | 23.0 | 19.2 | 18.4 | 15.2 | 15.8 | 500 |
+| Waiting for the disk | 6.0 | 0.7 | 0.5 | 0.5 | 1.2 | 2.1 | 3.6 | 24.5 |
+| Idle | 26.1 | 12.0 | 11.4 | 14.6 | 23.2 | 27.9 | 33.3 | 439 |
+| Waiting for a core: state | 20.7 | 34.4 | 33.8 | 32.4 | 27.6 | 24.1 | 17.7 | 756 |
+| Waiting for a core: http | 11.3 | 33.0 | 38.3 | 37.4 | 33.2 | 24.5 | 11.7 | 828 |
+| Waiting for a core: worker | 37.0 | 35.2 | 43.3 | 44.4 | 36.7 | 46.3 | 21.5 | 1018 |
+| Thousand writes | 76.0 | 715 | 1068 | 851 | 281 | 99.8 | 77.3 | 15053 |
+| GB pulled | 0.3 | 2.1 | 4.6 | 5.7 | 6.2 | 4.5 | 1.0 | 115 |
+| Open pushes | 4380 | 55535 | 86683 | 40958 | 10429 | 4436 | 3813 | 979341 |
+| Open pulls | 343 | 6526 | 28878 | 46888 | 38535 | 10961 | 392 | 652399 |
+| Pages waiting for a build | 0.0 | 0.0 | 31.0 | 146 | 301 | 395 | 3.7 | 4323 |
