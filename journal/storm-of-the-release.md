@@ -6,7 +6,7 @@ What do [leaders that follow push backlogs](push-backlogs.md), the larger egress
 
 ## Result
 
-**The storm takes 18.7 s, or 2.4 times the limit, so 15 s are missed.** Each row is one run of `shift-change.yaml` at scale 1 with TLS and zero violations, on one of two sets of 12 servers with 4 cores and 24 generators.
+**The storm takes 18.7 and 19.9 s, or about 2.5 times the limit, so 15 s are missed.** Each row is one run of `shift-change.yaml` at scale 1 with TLS and zero violations, on one of two sets of 12 servers with 4 cores and 24 generators.
 The seed is 953, and the servers had restarted from a copy and finished their warm-up, unless a row says otherwise. "Window" adds an egress window of 75 ms with 2 MiB for each address. Builds from `fe577e3d` on have 75 ms with 1 MiB.
 
 | Set | Build | Run | Catch-up p50; p99; slowest, s | p99 of live write; poll; revoke, s | Live write p99 in the worst 5 s, s | CPU s until the p99 |
@@ -22,11 +22,12 @@ The seed is 953, and the servers had restarted from a copy and finished their wa
 | A | `82d95526` | 8 priority patients | 18.8; **41.4**; 46.8 | 1.2; 11.6; 2.4 | 1.8 | 960 |
 | A | `82d95526` | One server cut off at 3 s | 8.6; **19.96**; 32.2 | 3.3; 5.1; 2.0 | 4.3 | 445 |
 | B | `82d95526` | **Healthy, directly after loading** | 7.9; **18.7**; 25.0 | 0.42; 0.73; 1.0 | 0.53 | 476 |
+| B | `82d95526` | **The same with seed 1409** | 9.5; **19.9**; 48.3 | 0.66; 1.8; 1.3 | 2.6 | 516 |
 
 **The limit is 7.7 s on set B:** the storm's 33.5 GB at the 4.35 GB/s of the program without logic. That program had a p99 of 19.2 s itself, with 61 tablets unfinished. On set A it sent 4.73 GB/s, with a p99 of 13.9 s.
 
 **No gain was isolated at this size.** [Earlier runs](storm-with-node-speeds.md) took 21.5 s after loading and 17.8 s after a restart, but on other machines, with 20 generators, and with polls that could need new connections.
-Other clusters were loading beside most runs, and may have shared their hosts. The clearest sign is the pull step's p50, which was 3.9 to 6.0 s in the two runs with the window of 25 ms, and 1.2 to 1.7 s in the healthy ones with 75 ms.
+Other clusters were loading beside most runs, and may have shared their hosts. The clearest sign is the pull step's p50, which was 3.9 to 6.0 s in the two runs with the window of 25 ms, and 1.2 to 2.1 s in the healthy ones with 75 ms.
 
 These tables are those of the first run on set B. Its largest server had 11.5 GiB of resident memory and 17.1 GB of disk.
 
@@ -74,7 +75,7 @@ These tables are those of the first run on set B. Its largest server had 11.5 Gi
 1. **The process gets 26 of 48 cores.** In the first 12 s, the kernel and the tunnel take 13 and the hypervisor 6. At 26 cores, 15 s are 390 CPU s, and the storm takes 476.
 2. **Pushes come first, and take until 13 to 19 s.** The push step has a p99 of 14.5 s. The profiles of [writes](access-latency.md) and of the [HTTP threads](http-server.md) are flat: the largest candidate would save 17 CPU s.
 3. **After the loss of a zone, leaders move only within two closed groups of four servers,** and the group with the slow machines sets the tail. Queued tablets do not count as a backlog. This run was slower than the earlier 36.6 s; whether a change or the machines caused that was not isolated.
-4. **The slowest tablet after a cut** is probably one that waits for its read timeout. That was not reproduced.
+4. **The slowest tablet took 32 to 54 s after a cut, and 48 s in one healthy run.** It is probably one that waits for its read timeout of 30 s after a lost TCP reset. That was not reproduced.
 5. **Priority patients cost 0.66 ms for each state,** and their own queue did not help the polls much: 11.6 s against 13.8 s. The patients were current after 9.5 s at the p50, and 31.9 s at the p99 against 21.8 s before. Sending only their changes needs a change of the protocol.
 6. **Uploads raised the p99 by 18%,** and by 12% on the median generator, against the permitted 10%. They stored 32,510 chunks in local directories without a refusal, and their clients ran on the generators' machines.
 
