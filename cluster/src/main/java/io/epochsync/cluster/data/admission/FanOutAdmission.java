@@ -53,6 +53,9 @@ public final class FanOutAdmission {
   private static final long HANDOFF_RESERVE_BYTES =
       ConsensusConfig.DEFAULT.minFreeDiskBytes() + (192 << 20);
 
+  /** Concurrent large handoffs have overshot {@link #HANDOFF_RESERVE_BYTES} by over 192 MiB. */
+  private static final long LARGE_HANDOFF_RESERVE_BYTES = HANDOFF_RESERVE_BYTES + (96 << 20);
+
   private final EventLoop loop;
   private final ClusterView view;
   private final DiskPool disk;
@@ -102,7 +105,7 @@ public final class FanOutAdmission {
       return space.freeBytes()
           - switch (this) {
             case SINGLE_COPY -> space.reserveBytes();
-            case LARGE -> handoffReserveBytes;
+            case LARGE -> Math.min(space.reserveBytes(), LARGE_HANDOFF_RESERVE_BYTES);
             case SMALL -> handoffReserveBytes / 2;
             case URGENT -> handoffReserveBytes / 4;
           };
