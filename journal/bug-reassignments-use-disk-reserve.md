@@ -10,3 +10,8 @@ between 25 and 80 MiB. Pulls of another team went on.
 - **Cost.** A large handoff waits at more free space than it needs.
 - **Follow-up.** The waiting handoff blocked [purges](bug-waiting-handoff-blocks-purge.md), [erasure](bug-waiting-handoff-blocks-erasure.md) and
   [backups](bug-waiting-handoff-blocks-backups.md).
+
+## The margin of large handoffs
+
+The case left only 254 MiB free once, on a loaded machine, while large handoffs had to leave 448 MiB. They now leave 544 MiB, so a large patient's move waits for space sooner.
+In three runs each, the least free space rose from 483 to 529 MiB to 682 to 719 MiB. The failure itself did not recur, so its cause is unknown, and the margin is no proof of the bound.
